@@ -289,7 +289,13 @@ impl Operator {
         let holders = sky.possible_holders(&site, if crew.is_empty() { &near } else { crew }, now, now);
         let mut holders = BTreeSet::from_iter(holders);
         if let Some(id) = sky.site_named(&site).filter(|_| crew.is_empty()) {
-            holders.extend(sky.hosts_before_a_gap(id, now));
+            // A crew can also fail to hand over under unbroken cover, but stations that have their records know of it.
+            let may_lack = records.may_lack_sessions(site);
+            holders.extend(if may_lack {
+                sky.departed_hosts(id, now)
+            } else {
+                sky.hosts_before_a_gap(id, now)
+            });
         }
         let mut unheard = BTreeMap::<_, Vec<_>>::new();
         for process in holders.into_iter().flat_map(|host| host.processes(file.book.cells())) {

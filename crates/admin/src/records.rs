@@ -123,6 +123,11 @@ impl Records {
         })
     }
 
+    /// See [`StationAnswer::may_lack_sessions`].
+    pub(super) fn may_lack_sessions(&self, site: SiteName) -> bool {
+        self.answers().any(|(station, answer)| station.site == site && answer.may_lack_sessions)
+    }
+
     pub(super) fn append(&mut self, other: Self) {
         self.0.extend(other.0);
     }
@@ -264,6 +269,7 @@ mod tests {
         let answer = |start| StationAnswer {
             records: Vec::new(),
             coverage: Coverage::Of([].into()),
+            may_lack_sessions: false,
             start: StartId(start),
         };
         let answers = |starts: [Option<_>; 3]| {

@@ -132,7 +132,7 @@ impl Sky {
         let mut hosts: Vec<_> = match site.filter(|_| self.host_count() > SMALL_SKY) {
             None => self.hosts().collect(),
             Some(site) => {
-                let passes = self.windows(site, now.saturating_sub(self.timing.real(LOOK_BACK_S)), now);
+                let passes = self.windows(site, now.saturating_sub(self.look_back()), now);
                 let crew_set = passes.iter().rfind(|pass| crew.contains(&pass.host)).map(|pass| pass.set);
                 let times = crew_set.filter(|&set| set < now).into_iter().chain([now]);
                 times.flat_map(|time| self.hosts_near(site, time)).collect()
@@ -149,10 +149,21 @@ impl Sky {
         hosts
     }
 
+    /// How far back hosts' passes are considered: about one orbit.
+    pub fn look_back(&self) -> SkyTime {
+        self.timing.real(LOOK_BACK_S)
+    }
+
+    /// The hosts that passed over the site in about the last orbit, and are out of reach.
+    pub fn departed_hosts(&self, site: SiteId, now: SkyTime) -> Vec<HostId> {
+        let passes = self.windows(site, now.saturating_sub(self.look_back()), now);
+        passes.iter().map(|pass| pass.host).filter(|&host| !self.reachable(host, now)).collect()
+    }
+
     /// The hosts that are out of reach, and that a session of the site may have had no way to leave. Those are all that
     /// passed in about the last orbit, up to the last time that one went out of reach with none over the site.
     pub fn hosts_before_a_gap(&self, site: SiteId, now: SkyTime) -> Vec<HostId> {
-        let passes = self.windows(site, now.saturating_sub(self.timing.real(LOOK_BACK_S)), now);
+        let passes = self.windows(site, now.saturating_sub(self.look_back()), now);
         let reach = |host, rise| self.geometry.reach(host, self.timing.orbit_time(rise + JUST_AFTER));
         let reaches = passes.iter().filter_map(|pass| reach(pass.host, pass.rise));
         let ends = reaches.filter(|it| it.end.is_finite()).map(|it| self.timing.sky_time(it.end));
@@ -179,8 +190,7 @@ impl Sky {
 
     /// When the hosts that are over the site at `from` have set, or else those that rise first.
     fn when_all_have_set(&self, site: SiteId, from: SkyTime, now: SkyTime) -> SkyTime {
-        let soon =
-            self.windows(site, from, now.min(from.saturating_add(self.timing.real(LOOK_BACK_S))).max(from));
+        let soon = self.windows(site, from, now.min(from.saturating_add(self.look_back())).max(from));
         let first_rise = soon.iter().map(|pass| pass.rise).min().unwrap_or(now).max(from);
         soon.iter().filter(|pass| pass.rise <= first_rise).map(|pass| pass.set).max().unwrap_or(now)
     }

@@ -11,7 +11,7 @@ use statite_cluster::gossip::Message;
 use statite_cluster::{Cluster, Configuration, FileError, replace_file};
 use statite_net::{Credential, Invalid, SiteName};
 
-use crate::directory::Directory;
+use crate::directory::{Directory, RECORDS_LOST};
 use crate::witness::Witness;
 
 const FILE: &str = "configuration";
@@ -72,6 +72,12 @@ pub(crate) fn keep(witness: &Witness, directory: &Directory, cluster: &Cluster) 
     while witness.is_running_after(LOOK_EVERY) {
         witness.set_kept_damage(directory.has_kept_damage());
         let initialization = witness.initialization_to_store();
+        // First, or a new site's stations could restart as ones that were emptied.
+        if !witness.has_lost_records()
+            && let Err(failure) = directory.set_flag(RECORDS_LOST, false)
+        {
+            witness.stop(Some(failure));
+        }
         if *witness.stored_initialization.lock() != initialization {
             match directory.set_initialization(initialization) {
                 Ok(()) => *witness.stored_initialization.lock() = initialization,

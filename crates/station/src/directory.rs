@@ -18,6 +18,8 @@ const UNINITIALIZED: &str = "uninitialized";
 const NEW_SITE: &str = "new-site";
 /// This one is there from the station's addition until damage is found.
 const FIRST_DISK: &str = "first-disk";
+/// This one is there from a start on an empty or damaged directory until the station has made up for that.
+pub(crate) const RECORDS_LOST: &str = "records-lost";
 /// The extension of a file of records in which damage was found. It stays until an operator deletes it.
 pub(crate) const DAMAGED: &str = "damaged";
 
@@ -68,6 +70,7 @@ impl Directory {
     /// Call it once a file of records is durable, so that a directory with an owner and no records has lost them.
     pub fn mark(&self) -> Result<(), StationError> {
         if !self.was_used {
+            self.set_flag(RECORDS_LOST, true)?;
             self.set_initialization(Initialization::None)?;
             RealDisk.create(&self.owner).map_err(at(&self.owner))?;
         }
@@ -75,7 +78,7 @@ impl Directory {
     }
 
     pub fn initialization(&self) -> Result<Initialization, StationError> {
-        let has = |name| self.path.join(name).try_exists().map_err(at(&self.path));
+        let has = |name| self.has_flag(name);
         Ok(match () {
             () if has(UNINITIALIZED)? => Initialization::None,
             () if has(NEW_SITE)? => Initialization::OfNewSite,
@@ -93,6 +96,10 @@ impl Directory {
             self.set_flag(name, meaning == wanted)?;
         }
         self.sync()
+    }
+
+    pub fn has_flag(&self, name: &str) -> Result<bool, StationError> {
+        self.path.join(name).try_exists().map_err(at(&self.path))
     }
 
     /// Makes or removes an empty file, and does not sync that.

@@ -24,7 +24,7 @@ use statite_cluster::Cluster;
 use statite_net::{Credential, Identity, StationId};
 use statite_protocol::Initialization;
 
-use crate::directory::Directory;
+use crate::directory::{Directory, RECORDS_LOST};
 use crate::dish::Dish;
 pub use crate::error::StationError;
 pub use crate::records::synced_length;
@@ -64,6 +64,7 @@ impl Station {
             if is_site_new && (!records.is_empty() || directory.has_kept_damage()) {
                 return Err(StationError::SiteIsNotNew(directory.path.clone()));
             }
+            directory.set_flag(RECORDS_LOST, !is_site_new)?;
         }
         directory.set_initialization(if is_site_new {
             Initialization::OfNewSite
@@ -92,6 +93,9 @@ impl Station {
         station.spawn("station-renewal", move |witness| renewal::run(witness, &offered, &known, bind))?;
         station.witness.set_kept_damage(directory.has_kept_damage());
         station.witness.begin_with(directory.initialization()?);
+        if directory.has_flag(RECORDS_LOST)? {
+            station.witness.begin_without_records(cluster.sky.look_back());
+        }
         station.witness.departures.load(&directory)?;
         let for_syncer = directory.clone();
         station.spawn("station-sync", move |witness| syncer::run(witness, &for_syncer))?;

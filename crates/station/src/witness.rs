@@ -185,6 +185,14 @@ impl Witness {
         self.lock().station.handle(self.now(), StationInput::Initialization(stored));
     }
 
+    pub(crate) fn begin_without_records(&self, orbit: Duration) {
+        self.lock().station.handle(self.now(), StationInput::RecordsLost { orbit });
+    }
+
+    pub(crate) fn has_lost_records(&self) -> bool {
+        self.lock().station.has_lost_records(self.now())
+    }
+
     /// What a restart is to find. It cannot tell that it has all its records, once there have been any.
     pub(crate) fn initialization_to_store(&self) -> Initialization {
         let station = &self.lock().station;

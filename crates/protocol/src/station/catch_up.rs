@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Station, StationAction};
 use crate::wire::{self, FromStation, PeerStationMessage, StartId};
-use crate::{SessionId, Ticket};
+use crate::{SessionId, Ticket, Time};
 
 /// A page must fit a datagram.
 const PAGE_BYTES: usize = 900;
@@ -28,6 +28,8 @@ pub(super) struct Site {
     starts: BTreeMap<u32, StartId>,
     /// The write that has the last page which was copied.
     last_write: Option<Ticket>,
+    /// Some station that it has copied had lost no records.
+    has_copied_all_sessions: bool,
 }
 
 #[derive(Default)]
@@ -35,6 +37,8 @@ struct Copying {
     next: SessionId,
     /// The stations that all of its pages so far have included.
     includes: Option<BTreeSet<u32>>,
+    /// Some page so far came from a station that had lost records.
+    is_partial: bool,
 }
 
 impl Site {
@@ -90,10 +94,18 @@ impl Site {
 impl<P: Clone> Station<P> {
     /// Whether its disk has all that the station with this number has had to record.
     pub fn has_copied(&self, other: u32) -> bool {
-        let is_synced = self.unsynced.front().is_none_or(|&(ticket, _)| Some(ticket) > self.site.last_write);
         // A new site's stations are initialised only by its first session.
         let is_on_its_disk = self.is_initialized() || self.has_missed_no_founding();
-        self.site.copied.contains(&other) && is_synced && is_on_its_disk
+        self.site.copied.contains(&other) && self.are_copies_synced() && is_on_its_disk
+    }
+
+    pub(super) fn has_copied_all_sessions(&self) -> bool {
+        self.site.has_copied_all_sessions && self.are_copies_synced()
+    }
+
+    fn are_copies_synced(&self) -> bool {
+        let is_written = self.changed.is_empty() || self.site.last_write != Some(self.ticket);
+        is_written && self.unsynced.front().is_none_or(|&(ticket, _)| Some(ticket) > self.site.last_write)
     }
 
     /// Any host may be cut off from the other station, so all are tried. The copying goes on through the fastest.
@@ -116,15 +128,15 @@ impl<P: Clone> Station<P> {
         }
     }
 
-    pub(super) fn on_catch_up(&mut self, through: P, other: u32, message: PeerStationMessage) {
-        let (includes, from, records, next) = match message {
+    pub(super) fn on_catch_up(&mut self, now: Time, through: P, other: u32, message: PeerStationMessage) {
+        let (includes, from, records, next, is_partial) = match message {
             PeerStationMessage::Ask(from, start) => {
                 // A new station runs before it is listed. Copying it now keeps this one current once it is.
                 self.site.begin_copying(other);
                 if self.site.starts.insert(other, start) != Some(start) {
                     self.ask_for_next_page(through.clone(), other);
                 }
-                return self.tell(through, other, self.page(from, start));
+                return self.tell(through, other, self.page(now, from, start));
             }
             // Until it is listed, a station is told of no close, so what it copied would not stay complete.
             PeerStationMessage::Page { start, .. } if start != self.start || !self.site.is_listed() => return,
@@ -134,9 +146,18 @@ impl<P: Clone> Station<P> {
             {
                 return;
             }
-            PeerStationMessage::Page { includes, from, records, checked, next, .. } => {
+            PeerStationMessage::Page {
+                includes,
+                from,
+                records,
+                checked,
+                next,
+                is_initialized,
+                may_lack_sessions,
+                ..
+            } => {
                 self.checked.extend(checked);
-                (includes, from, records, next)
+                (includes, from, records, next, may_lack_sessions || !is_initialized)
             }
         };
         for (session, copied) in records {
@@ -150,9 +171,11 @@ impl<P: Clone> Station<P> {
         let Some(copying) = site.copyings.get_mut(&other) else { return };
         if let Some(earlier) = copying.take_if(|it| it.next == from) {
             let includes = earlier.includes.map(|it| &it & &includes).unwrap_or(includes);
+            let is_partial = is_partial || earlier.is_partial;
             site.last_write = Some(self.ticket);
+            site.has_copied_all_sessions |= next.is_none() && !is_partial;
             match next {
-                Some(next) => *copying = Some(Copying { next, includes: Some(includes) }),
+                Some(next) => *copying = Some(Copying { next, includes: Some(includes), is_partial }),
                 None => site.copied.extend(includes),
             }
             if site.is_current() {
@@ -165,7 +188,7 @@ impl<P: Clone> Station<P> {
         }
     }
 
-    fn page(&self, from: SessionId, start: StartId) -> PeerStationMessage {
+    fn page(&self, now: Time, from: SessionId, start: StartId) -> PeerStationMessage {
         let (mut records, mut bytes, mut next) = (Vec::new(), 0, None);
         for (&session, record) in self.records.range(from..) {
             bytes += wire::encode(&(session, record, session)).len();
@@ -180,6 +203,7 @@ impl<P: Clone> Station<P> {
             start,
             includes,
             is_initialized: self.is_initialized(),
+            may_lack_sessions: self.may_lack_sessions(now),
             from,
             checked: records.iter().map(|&(session, _)| session).filter(|it| !self.is_in_doubt(it)).collect(),
             records,

@@ -61,9 +61,30 @@ impl<P: Clone> Station<P> {
         {
             self.refill.unaccounted.pop_first();
         }
-        if !self.is_initialized() && self.refill.sample.is_some() && self.has_missed_no_founding() {
-            self.initialization = Initialization::Done;
+        if self.has_copied_all_sessions() {
+            self.records_lost_until = Time::ZERO;
         }
+        if !self.is_initialized() && self.refill.sample.is_some() && self.has_missed_no_founding() {
+            (self.initialization, self.records_lost_until) = (Initialization::Done, Time::ZERO);
+        }
+    }
+
+    /// Whether its disk was empty or damaged, and it has since neither run for an orbit nor copied and synced the records
+    /// of a station that has lost none. A restart must be told of this again.
+    pub fn has_lost_records(&self, now: Time) -> bool {
+        now < self.records_lost_until
+    }
+
+    /// The same, unless the site may never have had a record to lose.
+    pub(super) fn may_lack_sessions(&self, now: Time) -> bool {
+        self.has_lost_records(now)
+            && match self.initialization {
+                Initialization::None => !self.refill.unaccounted.is_empty(),
+                Initialization::Done => true,
+                Initialization::OfNewSite => false,
+                // Any earlier station speaks for itself.
+                Initialization::FirstDisk => !self.site.revoked.is_empty(),
+            }
     }
 
     /// Emptied stations beside silent crews look like a new site's, so only an operator can say which they are.

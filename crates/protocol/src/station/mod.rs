@@ -58,6 +58,10 @@ pub enum StationInput<P> {
     RevokedHosts(BTreeSet<HostId>),
     /// Give it first, unless it is [`Initialization::Done`], and when an operator has changed it.
     Initialization(Initialization),
+    /// Its disk was empty or damaged. Each host that is to pass over the site will have done so within this time.
+    RecordsLost {
+        orbit: Duration,
+    },
     /// Every write up to this ticket is on disk.
     Synced(Ticket),
 }
@@ -93,6 +97,8 @@ enum Change {
 pub struct Station<P> {
     start: StartId,
     initialization: Initialization,
+    /// See [`Self::has_lost_records`].
+    records_lost_until: Time,
     records: BTreeMap<SessionId, StationRecord>,
     /// The sessions that the next write is for, and its ticket.
     changed: BTreeMap<SessionId, Change>,
@@ -118,6 +124,7 @@ impl<P: Clone> Station<P> {
         Self {
             start,
             initialization: Initialization::Done,
+            records_lost_until: Time::ZERO,
             refill: Refill::new(&records),
             site: Site::default(),
             records,
@@ -141,6 +148,7 @@ impl<P: Clone> Station<P> {
             StationInput::Site { own, listed, revoked } => self.site.follow_list(own, listed, revoked),
             StationInput::RevokedHosts(hosts) => self.refill.revoked_hosts = hosts,
             StationInput::Initialization(it) => self.initialization = it,
+            StationInput::RecordsLost { orbit } => self.records_lost_until = now + orbit,
             _ if self.is_disk_stalled(now) => {}
             StationInput::Host { from, message } => self.on_host(now, from, message),
             StationInput::Operator { from, request } => self.operate(now, from, request),
@@ -156,7 +164,7 @@ impl<P: Clone> Station<P> {
         let (mut check, mut is_refused) = (None, false);
         let may_act = match request {
             HostRequest::Holdings(holdings) => return self.on_holdings(now, *holdings),
-            HostRequest::FromStation(other, message) => return self.on_catch_up(from, other, *message),
+            HostRequest::FromStation(other, message) => return self.on_catch_up(now, from, other, *message),
             HostRequest::Refill(ref refill) if refill.start != self.start => return,
             HostRequest::Refill(_) if !self.is_initialized() && !self.is_whole(&session) => {
                 return;

@@ -57,8 +57,12 @@ impl<P: Clone> Station<P> {
             }
             StationRequest::Read(wanted) => wanted,
         };
-        let answer =
-            StationAnswer { records: self.find(&wanted), coverage: self.coverage(), start: self.start };
+        let answer = StationAnswer {
+            records: self.find(&wanted),
+            coverage: self.coverage(),
+            may_lack_sessions: self.may_lack_sessions(now),
+            start: self.start,
+        };
         self.answers.push((self.awaited.values().max().copied(), StationAction::Answer { to: from, answer }));
     }
 

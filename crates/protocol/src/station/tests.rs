@@ -214,6 +214,7 @@ fn a_new_generation_counts_its_own_effects() {
 fn copy(station: &mut Station<()>, other: u32, start: StartId, includes: &[u32]) {
     let (from, includes) = (SessionId::default(), includes.iter().copied().collect());
     let page = PeerStationMessage::Page {
+        may_lack_sessions: false,
         start,
         includes,
         is_initialized: true,
@@ -328,4 +329,50 @@ fn a_station_that_has_not_copied_a_revoked_one_copies_the_others_again() {
     assert!(!notes(&mut station, rank));
     copy(&mut station, 3, StartId(1), &[3]);
     assert!(notes(&mut station, rank));
+}
+
+/// O1542.
+#[test]
+fn an_emptied_station_may_lack_sessions_for_an_orbit_or_until_it_has_synced_a_copy_of_one_that_lacks_none() {
+    let emptied = |own, initialization| {
+        let mut station = Station::new(StartId(own.into()), []);
+        station.handle(ms(0), StationInput::Initialization(initialization));
+        station.handle(ms(0), StationInput::RecordsLost { orbit: Duration::from_secs(6) });
+        station.handle(ms(0), StationInput::Site { own, listed: [1, 2].into(), revoked: [].into() });
+        station
+    };
+    let mut station = emptied(2, Initialization::Done);
+    assert_eq!([5999, 6000].map(|now| station.may_lack_sessions(ms(now))), [true, false]);
+    let mut whole = marked_at(5);
+    whole.handle(ms(0), site(&[1, 2]));
+    for (mut other, has_lost_none) in [(emptied(1, Initialization::Done), false), (whole, true)] {
+        station = emptied(2, Initialization::Done);
+        let ask = PeerStationMessage::Ask(SessionId::default(), StartId(2));
+        let answer = send(&mut other, ms(0), HostRequest::FromStation(2, ask.into())).pop();
+        let Some(StationAction::Send { message: FromStation::ForStation(2, page), .. }) = answer else {
+            panic!()
+        };
+        send(&mut station, ms(0), HostRequest::FromStation(1, page));
+        assert!(station.has_lost_records(ms(0)), "the copy is not synced");
+        sync(&mut station);
+        assert_eq!(station.may_lack_sessions(ms(0)), !has_lost_none);
+    }
+}
+
+#[test]
+fn a_station_whose_site_may_be_new_lacks_no_sessions() {
+    let lacks = |initialization, revoked: &[u32], is_session_known: bool| {
+        let mut station = Station::<()>::new(StartId(1), []);
+        station.handle(ms(0), StationInput::Initialization(initialization));
+        station.handle(ms(0), StationInput::RecordsLost { orbit: Duration::from_secs(6) });
+        let revoked = revoked.iter().copied().collect();
+        station.handle(ms(0), StationInput::Site { own: 3, listed: [3].into(), revoked });
+        station.refill.unaccounted.extend(is_session_known.then_some(SESSION));
+        station.may_lack_sessions(ms(0))
+    };
+    assert_eq!([false, true].map(|is_known| lacks(Initialization::None, &[], is_known)), [false, true]);
+    assert_eq!(
+        [&[][..], &[1, 2]].map(|revoked| lacks(Initialization::FirstDisk, revoked, false)),
+        [false, true]
+    );
 }

@@ -72,6 +72,8 @@ pub enum PeerStationMessage {
         includes: BTreeSet<u32>,
         /// If not, the sender may have more on a disk that is not mounted.
         is_initialized: bool,
+        /// See [`StationAnswer::may_lack_sessions`].
+        may_lack_sessions: bool,
         from: SessionId,
         records: Vec<(SessionId, StationRecord)>,
         /// Those of them that are not [in doubt](StationReport::is_in_doubt).
@@ -179,6 +181,9 @@ pub enum Wanted {
 pub struct StationAnswer {
     pub records: Vec<(SessionId, StationRecord)>,
     pub coverage: Coverage,
+    /// Its disk has lately been emptied or damaged, and no other station has made up for that. So it may not know of a
+    /// session whose crew is out of reach.
+    pub may_lack_sessions: bool,
     pub start: StartId,
 }
 

@@ -14,7 +14,7 @@ use statite_protocol::{Initialization, SessionId, StationRecord};
 
 pub(crate) use self::file::RecordFile;
 use self::format::Frame;
-use crate::directory::{DAMAGED, Directory};
+use crate::directory::{DAMAGED, Directory, RECORDS_LOST};
 use crate::error::{StationError, at};
 
 const EXTENSION: &str = "records";
@@ -45,6 +45,9 @@ pub(crate) fn open(
     }
     if directory.was_used && files.is_empty() {
         damaged.push((directory.path.join("missing"), Vec::new()));
+    }
+    if !damaged.is_empty() {
+        directory.set_flag(RECORDS_LOST, true)?;
     }
     if !damaged.is_empty() && directory.initialization()? == Initialization::FirstDisk {
         directory.set_initialization(Initialization::Done)?;
