@@ -334,7 +334,7 @@ fn a_station_that_has_not_copied_a_revoked_one_copies_the_others_again() {
 /// O1542.
 #[test]
 fn an_emptied_station_may_lack_sessions_for_an_orbit_or_until_it_has_synced_a_copy_of_one_that_lacks_none() {
-    let emptied = |own, initialization| {
+    let emptied = |own: u32, initialization| {
         let mut station = Station::new(StartId(own.into()), []);
         station.handle(ms(0), StationInput::Initialization(initialization));
         station.handle(ms(0), StationInput::RecordsLost { orbit: Duration::from_secs(6) });
