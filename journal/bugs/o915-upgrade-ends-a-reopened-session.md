@@ -1,4 +1,4 @@
-Open. **O915: The upgrade ends a session that bf8c219 had reopened from backups.**
+Fixed. **O915: The upgrade ends a session that bf8c219 had reopened from backups.**
 
 **Promise.** Q130; CHANGELOG.md step 3: a session that was once resumed with `--accept-loss` "may need that flag again"; Q7, Q51.
 
@@ -8,31 +8,40 @@ Two hosts with tombstones of the given-up close stay away until the upgrade or l
 **Harm.** When they return, the client is told `closed`, which is final. The new stations record the close, and `--accept-loss` is refused ("a close is final").
 It also happens to the serving session if they return after it has reopened, or after the stations were added (once each). The data can still be saved; the id and tokens are gone.
 
-**Cause.** The conversion keeps `loss_accepted`, but the new rules ignore a consent that the old release honoured: `crates/protocol/src/lineage.rs:114` (`has_lost_close`), `crates/protocol/src/node/clients.rs:23` (any tombstone answers any client),
-and `believes_close` in `crates/protocol/src/station/refill.rs`.
+**Cause.** The conversion keeps `loss_accepted`, but the new rules ignored a consent that the old release honoured. Any tombstone stopped the crew, answered any client, and was believed by a new station.
 
-**Runs.** 6 of 6. Control (the hosts return before the upgrade): 0 of 6.
+**Runs.** 6 of 6. Control (the hosts return before the upgrade): 0 of 6. Found by the tester of the operator's tools.
 
-**Fix to try.** A tombstone whose crew lacks a recovery with `loss_accepted` below `FIRST_GENERATION`, in converted data, is of a history that was given up. Otherwise say in CHANGELOG.md that every host must have run beside such a session first.
+## Fix
+A converted tombstone of a close is in doubt: its host tells no client or station of it, and takes a census of every host in reach (`node/doubted_closes.rs`).
 
-Found by the tester of the operator's tools.
+- If a host shows a crew that has given the close up, the tombstone becomes a former member's. Such a crew lists a recovery from before stations that the close lacks, and an operator has accepted its loss. That crew is not stopped by the tombstone meanwhile.
+- Once at most one host is silent, the close is stored as settled, and stations are asked to list the host's sessions again.
+- A close whose state a restored copy has taken stands at once, since the tombstone may be the only record of that owner.
+
+A close in doubt still stops any crew from backups that has no such consent, and no new `--accept-loss` is taken while a host shows it.
+
+| Option | Why not |
+|---|---|
+| Change only `has_lost_close` | The host answers clients and stations before either has heard of the reopened crew |
+| Doubt for 5 s after a start (`a321bc4b`) | A client or station that asks later, while the crew is still down, hears `closed` |
+| Doubt until the tombstone's own voters have answered | The backups may be of an earlier crew, on other hosts. All three voters then have the tombstone, and agree |
+| Wait for every host | One dead host would hide every old close for good. One cannot hide a crew |
+| Demand that `loss_accepted` itself is from before stations | The upgrade may need `--accept-loss` again, which overwrites it, and a crew in the log cannot gain a field |
+
+## Cost
+One census for each converted close, 16 at a time. While two hosts in reach are down and not revoked, a client of a session that an old release closed hears `unreachable`.
+
+## What is left
+These are by reading.
+- A reopened crew that is out of the tombstone's reach when that is settled is not found, as in any census.
+- If most of the closed crew stopped before deleting their logs, they recover the closed session for its clients, and tell the stations.
+- The last row of the table has a price. Backups of a session that an old release closed may be recovered during the upgrade, before there are stations, while every tombstone is away.
+  If an operator then accepts the loss, the tombstones take that for the old release's reopening, and no longer stop the session when they return.
 
 ## Test
-`audit/cases/run upgrade_ends_a_reopened_session`. Line numbers above are those of `193c9407`.
-
-The case starts from directories that `bf8c219` wrote (`audit/cases/harness/reopened_session.py`), and is expected to fail.
-
-## Why it is still open
-Changing `has_lost_close` is not enough: a host with a tombstone answers the client, and a new station believes that host,
-before either has heard of the reopened crew. Both would have to doubt a converted tombstone until the other hosts have answered.
+`audit/cases/run upgrade_ends_a_reopened_session` starts from directories that `bf8c219` wrote (`audit/cases/harness/reopened_session.py`). The hosts with tombstones return with the others, before them, or after the loss was accepted again.
+The rules are in `node/tests/doubted_closes.rs`, `only_a_consent_from_before_stations_gives_up_a_converted_close` and `no_new_consent_can_give_up_a_converted_close`.
 
 ## Is the changed test as strict?
-A model that had not written it compared it with the earlier one. It is: the recording has the same faults, the client resumes where it was, and the demand and the waits are unchanged.
-Its mark accepted any failure to carry on, and now accepts only a client that is told `closed`.
-
-## An attempt
-In `a321bc4b`, which is kept in history, a host keeps a converted tombstone from clients and stations for 5 s after it starts. Meanwhile a former voter can show the reopened crew, and the close is then dropped.
-The case and its control passed in their one run. So did a form in which the hosts with tombstones start 8 s early.
-
-It was left out. It erases a record of a close, and has not been run against the other cases of closes or the simulator.
-By reading, it cannot tell bf8c219's tombstones from later ones that lack a site, and a client or station that asks after those 5 s, before any voter has answered, still hears `closed`.
+A model that had not written it compared the case with an earlier one, before the fix. It is: the recording has the same faults, the client resumes where it was, and the demand and the waits are unchanged.

@@ -67,7 +67,7 @@ impl Planner {
     pub fn list_hosts(
         &mut self,
         session: SessionId,
-        site: SiteName,
+        site: Option<SiteName>,
         crew: Vec<HostId>,
         stopped_at: SkyTime,
         slow_by: Duration,
@@ -75,7 +75,9 @@ impl Planner {
         let (cluster, absent, mailbox) = (self.cluster.clone(), self.absent.clone(), self.mailbox.clone());
         self.worker.run(move || {
             let now = cluster.sky_time(Instant::now());
-            let at = |now| cluster.sky.possible_holders(&site, &crew, stopped_at, now);
+            let at = |now| {
+                cluster.sky.possible_holders(site.as_deref().unwrap_or_default(), &crew, stopped_at, now)
+            };
             let mut hosts = at(now);
             if !slow_by.is_zero() {
                 hosts.extend(at(now + slow_by));

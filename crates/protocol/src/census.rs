@@ -28,7 +28,8 @@ const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 const SLOWEST_CLOCK: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct Census {
-    site: SiteName,
+    /// If it is not known, every host in reach is asked.
+    site: Option<SiteName>,
     stopped_at: SkyTime,
     /// `None` until the sky has said which hosts could hold the session.
     hosts: Option<Vec<HostId>>,
@@ -58,10 +59,10 @@ pub(crate) struct Census {
 }
 
 impl Census {
-    pub fn new(ctx: &mut Context, site: SiteName, stopped_at: SkyTime) -> Self {
+    pub fn new(ctx: &mut Context, site: impl Into<Option<SiteName>>, stopped_at: SkyTime) -> Self {
         let (nonce, now) = (ctx.host.random(), ctx.now);
         Self {
-            site,
+            site: site.into(),
             stopped_at,
             hosts: None,
             asks_crew: false,

@@ -60,6 +60,17 @@ pub fn recovered_crew(end: Position, term: u64) -> Crew {
     }
 }
 
+/// The tombstone of a logged close, as it is converted from a release without stations.
+pub fn converted_close() -> wire::Tombstone {
+    let forced = wire::Tombstone::forced(crew(at(1, 7), &[0, 1, 2]), None, None);
+    wire::Tombstone { progress: Some(Default::default()), is_settled: false, ..forced }
+}
+
+/// The crew with which an operator reopened that session from backups, under the same release.
+pub fn reopened_crew() -> Crew {
+    Crew { confirmed: Term(9), voters: members(&[3, 4, 5]), ..recovered_crew(at(1, 5), 9) }.accepting_loss()
+}
+
 /// Host 3 is replacing host 2.
 pub fn joint_crew(since: Position) -> Crew {
     Crew { outgoing: members(&[0, 1, 2]), ..crew(since, &[0, 1, 3]) }

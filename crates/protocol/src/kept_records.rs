@@ -135,6 +135,7 @@ mod tests {
             undelivered: Default::default(),
             origin: None,
             site: None,
+            is_settled: true,
         };
         Stored::Retired { session: spec().id(), tombstone: wire::encode(&tombstone) }
     }

@@ -152,7 +152,17 @@ impl Crew {
     /// confirmed recovery that it does not list began from an older one. Only a close that has the totals was committed.
     /// No operator can accept this loss.
     pub(crate) fn has_lost_close(&self, Evidence { crew: other, ended, .. }: &Evidence) -> bool {
-        ended.as_ref().is_some_and(|it| it.progress.is_some()) && !other.has_recovery(self.confirmed)
+        ended.as_ref().is_some_and(|it| it.progress.is_some() && !self.has_given_up_close(it))
+            && !other.has_recovery(self.confirmed)
+    }
+
+    /// Whether an operator reopened the session after this close, under a release that allowed it. Those had no stations,
+    /// so that recovery is below every generation. A later consent takes the place of that one, and covers it.
+    pub(crate) fn has_given_up_close(&self, tombstone: &Tombstone) -> bool {
+        let is_accepted = |term| term < Term::FIRST_GENERATION && term <= self.loss_accepted;
+        tombstone.is_in_doubt()
+            && self.has_recovery(tombstone.crew.loss_accepted)
+            && self.recoveries().any(|(_, term)| is_accepted(term) && !tombstone.crew.has_recovery(term))
     }
 
     /// Whether the tombstone proves that this crew is closed, once these hosts have shown one. A close by force may have
@@ -241,7 +251,7 @@ impl Crew {
         self.has_left_out(other, position) && !self.has_given_up(other, position)
     }
 
-    fn has_recovery(&self, term: Term) -> bool {
+    pub(crate) fn has_recovery(&self, term: Term) -> bool {
         term == Term(0) || self.recoveries().any(|(_, own)| own == term)
     }
 
@@ -274,7 +284,9 @@ impl Crew {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{at, crew, evidence, member, recovered_crew, restarted};
+    use crate::fixtures::{
+        at, converted_close, crew, evidence, member, recovered_crew, reopened_crew, restarted,
+    };
 
     fn unrecovered() -> Crew {
         crew(at(1, 1), &[0, 1, 2])
@@ -401,6 +413,28 @@ mod tests {
     fn of_two_histories_that_were_accepted_without_stations_neither_serves() {
         let (one, other) = (fork(10).accepting_loss(), fork(90).accepting_loss());
         assert!(stops(&one, &other) && stops(&other, &one) && one.is_accepted_apart_from(&other));
+    }
+
+    /// O915.
+    #[test]
+    fn only_a_consent_from_before_stations_gives_up_a_converted_close() {
+        let is_stopped = |crew: &Crew, ended: Tombstone| {
+            crew.serves_without(&Evidence {
+                ended: Some(ended.clone()),
+                ..evidence(&ended.crew, ended.crew.since)
+            })
+        };
+        let (mut crew, generation) = (reopened_crew(), Term::FIRST_GENERATION + 5);
+        assert!(!is_stopped(&crew, converted_close()));
+        assert!(is_stopped(&crew, Tombstone { is_settled: true, ..converted_close() }));
+        assert!(is_stopped(&fork(generation.0).accepting_loss(), converted_close()));
+        let of_a_later_fork = Tombstone { crew: fork(90).accepting_loss(), ..converted_close() };
+        assert!(
+            crew.has_lost_close(&Evidence { ended: Some(of_a_later_fork), ..evidence(&fork(90), at(90, 6)) })
+        );
+
+        (crew.gaps, crew.reformed) = (crew.gaps_after_recovery(at(9, 9), generation), generation);
+        assert!(!is_stopped(&confirmed(crew).accepting_loss(), converted_close()), "it was accepted again");
     }
 
     #[test]

@@ -29,7 +29,7 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
             host.answer(Input::Advice { session, advice });
         }
         Action::ListHosts { session, site, crew, stopped_at, .. } => {
-            let hosts = host.possible_holders(&site, &crew, stopped_at);
+            let hosts = host.possible_holders(site.as_deref().unwrap_or_default(), &crew, stopped_at);
             host.answer(Input::Hosts { session, hosts });
         }
 

@@ -8,7 +8,7 @@ use statite_protocol::{
     App, BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
     Position, SessionId, Speed, Term, Ticket, Time, Write,
 };
-use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
+use statite_sky::{Advice, Situation, SkyTime, StationId};
 
 use crate::copy::{LiveCopy, Worked};
 use crate::transfer::{Base, Step, Transfer, Transfers};
@@ -51,7 +51,7 @@ pub trait Host: Sized {
     fn greet(&mut self) {}
 
     fn advise(&mut self, session: SessionId, situation: Situation) -> Advice;
-    fn possible_holders(&mut self, site: &SiteName, crew: &[HostId], stopped_at: SkyTime) -> Vec<HostId>;
+    fn possible_holders(&mut self, site: &str, crew: &[HostId], stopped_at: SkyTime) -> Vec<HostId>;
     fn trial(&mut self) -> (Speed, Cores);
 
     fn write(

@@ -9,7 +9,7 @@ use statite_protocol::{
     Position, ServiceAnswer, SessionId, Speed, Term, Ticket, Time, Write,
 };
 use statite_simhost::{Base, Host, Step, Transfer, Worked, Workers, take_step};
-use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
+use statite_sky::{Advice, Situation, SkyTime, StationId};
 
 use super::Process;
 use super::copy::Counter;
@@ -95,7 +95,7 @@ impl Host for Surroundings<'_, '_> {
         self.env.setup.sky.advise(&situation, self.env.now())
     }
 
-    fn possible_holders(&mut self, site: &SiteName, crew: &[HostId], stopped_at: SkyTime) -> Vec<HostId> {
+    fn possible_holders(&mut self, site: &str, crew: &[HostId], stopped_at: SkyTime) -> Vec<HostId> {
         self.env.setup.sky.possible_holders(site, crew, stopped_at, self.env.now())
     }
 

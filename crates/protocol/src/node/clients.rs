@@ -23,7 +23,7 @@ impl Node {
         if let Some(lost) = self.recovered_replicas.get_mut(&session).filter(|it| it.is_lost()) {
             lost.station_facts.refresh(ctx, lost.metadata.spec.site);
         }
-        let applies = |it: &&Tombstone| it.ending.is_some();
+        let applies = |it: &&Tombstone| it.ending.is_some() && !it.is_in_doubt();
         let closed = self.tombstones.get(&session).filter(applies);
         let ending_by = |it: &Tombstone| {
             let unlisted = it.undelivered.unlisted_inputs(it.progress.as_ref().map_or(0, |it| it.inputs));

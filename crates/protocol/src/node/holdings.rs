@@ -87,7 +87,11 @@ impl Node {
         // A close by force may have reached only a minority, which this crew replaced before it served on.
         let is_final =
             |it: &Tombstone| it.progress.is_some() || own.served_end().is_some_and(|end| end < it.crew.since);
-        later.ended.clone().filter(is_final).or(has_gone_on.then_some(released))
+        later
+            .ended
+            .clone()
+            .filter(|it| is_final(it) && !own.has_given_up_close(it))
+            .or(has_gone_on.then_some(released))
     }
 
     /// Whether this host can rebuild the session as it was before `crew`'s unconfirmed recoveries. Entries that those

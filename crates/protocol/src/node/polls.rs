@@ -17,6 +17,8 @@ pub(super) struct Polls {
     latest: BTreeMap<StationId, (Time, Poll)>,
     /// See [`Poll::sample`].
     samples: BTreeMap<SiteName, SessionId>,
+    /// The stations whose lists have lacked closes that were in doubt. They are asked to begin again.
+    short_lists: BTreeSet<StationId>,
 }
 
 impl Polls {
@@ -47,7 +49,15 @@ impl Node {
     pub(super) fn on_poll(&mut self, now: Time, station: StationId, poll: Poll) {
         let mut listed =
             poll.list_from.map_or_else(Vec::new, |first| self.sessions_from(first, station.site));
-        let next = listed.get(LISTED_AT_ONCE).copied();
+        let (short_lists, first) = (&mut self.polls.short_lists, SessionId::default());
+        let has_doubts = !self.doubted_closes.is_empty();
+        if has_doubts {
+            short_lists.insert(station);
+        } else if poll.list_from == Some(first) {
+            short_lists.remove(&station);
+        }
+        let lists_again = !has_doubts && poll.list_from.is_none() && short_lists.contains(&station);
+        let next = listed.get(LISTED_AT_ONCE).copied().or(lists_again.then_some(first));
         listed.truncate(LISTED_AT_ONCE);
         let asked = listed.iter().chain(&poll.unheard);
         let holdings = Holdings {
@@ -57,7 +67,7 @@ impl Node {
             next,
             sample: self.polls.samples.get(&station.site).copied().filter(|_| poll.list_from.is_some()),
         };
-        if poll.list_from.is_some() || !holdings.sessions.is_empty() {
+        if poll.list_from.is_some() || lists_again || !holdings.sessions.is_empty() {
             let request = HostRequest::Holdings(holdings.into());
             let message = ToStation { session: SessionId::default(), request };
             self.host.act(Action::SendToStation { to: station, message });
@@ -85,16 +95,18 @@ impl Node {
         Vec::from_iter(BTreeSet::from_iter(closed.chain(held).copied()))
     }
 
-    /// `None` if the session is another site's, or has only moved on from here.
+    /// `None` if the session is another site's, has only moved on from here, or may have been reopened.
     fn remains(&self, session: SessionId, site: SiteName) -> Option<Remains> {
         let deleted = self.tombstones.get(&session).filter(|_| self.identity(session).is_none());
         if let Some(tombstone) = self.recorded_tombstone(session).or(deleted) {
             let (origin, owner) = (tombstone.origin, tombstone.owner);
             let may_be_here = tombstone.site.is_none_or(|it| it == site);
-            return tombstone.ending.filter(|_| may_be_here).map(|_| Remains::Closed {
-                facts: Facts { origin, owner, end: End::Closed, has_tombstone: true, ..Facts::default() },
-                crew: LastCrew::of(&tombstone.crew),
-                is_committed: tombstone.progress.is_some(),
+            return tombstone.ending.filter(|_| may_be_here && !tombstone.is_in_doubt()).map(|_| {
+                Remains::Closed {
+                    facts: Facts { origin, owner, end: End::Closed, has_tombstone: true, ..Facts::default() },
+                    crew: LastCrew::of(&tombstone.crew),
+                    is_committed: tombstone.progress.is_some(),
+                }
             });
         }
         let joined = self.replicas.get(&session).map(|it| (&it.member.consensus.spec, it.member.ledger()));

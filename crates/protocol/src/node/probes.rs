@@ -39,7 +39,9 @@ impl Node {
             recovered.wake = now;
             return recovered.recovery.census.as_mut();
         }
-        let replica = self.replicas.get_mut(&session)?;
+        let Some(replica) = self.replicas.get_mut(&session) else {
+            return self.doubted_closes.census(now, session);
+        };
         replica.wake = now;
         replica.source.as_mut()?.census.as_mut()
     }

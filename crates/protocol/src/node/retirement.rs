@@ -86,7 +86,7 @@ impl Node {
         ctx.notice(Notice::Retired);
         self.contradictions.remove(&session);
         self.discarded.remove(&session);
-        self.tombstones.insert(session, tombstone);
+        self.keep_tombstone(session, tombstone);
     }
 
     /// The tombstone of a closed session whose data this host still holds.

@@ -93,11 +93,11 @@ impl Node {
         self.store_tombstone(now, session, tombstone.into_copy());
     }
 
-    fn store_tombstone(&mut self, now: Time, session: SessionId, tombstone: Tombstone) {
+    pub(super) fn store_tombstone(&mut self, now: Time, session: SessionId, tombstone: Tombstone) {
         let ctx = &mut self.host.at(now, session);
         ctx.write(Write::Retire(wire::encode(&tombstone)));
         ctx.sync_within(SHORTEST_PAUSE);
-        self.tombstones.insert(session, tombstone);
+        self.keep_tombstone(session, tombstone);
     }
 
     /// A host that holds the session's data finds out about the close by its own probes.

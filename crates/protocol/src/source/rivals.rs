@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::census::Census;
 use crate::context::Context;
 use crate::member::Member;
-use crate::wire::{CensusAnswer, Hello};
+use crate::wire::{CensusAnswer, Hello, Tombstone};
 use crate::{ClientId, Crew, Evidence, HostId, Tenure};
 
 /// How long even an operator's word waits for hosts to say that the session is running elsewhere.
@@ -53,7 +53,13 @@ impl Rivals {
         let mut ahead = census.proven_ahead.clone();
         ahead.extend(census.answers(ctx.host.id).filter(is_ahead).map(|(host, _)| host));
         let resumed = Crew { confirmed: crew.reformed, ..crew.accepting_loss() };
-        let irreconcilable = census.evidence().find(|(_, it)| resumed.has_lost(it));
+        // Only a consent that has already been given can have reopened a closed session.
+        let stays_closed = |it: &Tombstone| {
+            it.progress.is_some() && !it.crew.has_recovery(crew.reformed) && !crew.has_given_up_close(it)
+        };
+        let irreconcilable = census
+            .evidence()
+            .find(|(_, it)| resumed.has_lost(it) || it.ended.as_ref().is_some_and(stays_closed));
         Self {
             running: running.map(|(host, _)| host),
             irreconcilable: irreconcilable.map(|(host, it)| (host, it.ended.is_some())),

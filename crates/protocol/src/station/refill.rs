@@ -189,7 +189,7 @@ impl<P: Clone> Station<P> {
             };
             self.update(session, |record| record.facts.merge(Facts { cell: Some(from.cell), ..facts }));
         }
-        if listed_from.is_some() && listed_from == self.refill.list_from(from) {
+        if listed_from == self.refill.list_from(from) {
             self.refill.lists.insert(from, next);
             if next.is_some() {
                 self.poll_host(now, from);

@@ -8,7 +8,7 @@ use statite_protocol::{
     Position, SessionId, Speed, Term, Ticket, Time, Write,
 };
 use statite_simhost::{Step, Transfer, Worked, Workers, take_step};
-use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
+use statite_sky::{Advice, Situation, SkyTime, StationId};
 
 use super::disk::Base;
 use crate::app::SimulatedApp;
@@ -86,7 +86,7 @@ impl statite_simhost::Host for Surroundings<'_> {
         advice
     }
 
-    fn possible_holders(&mut self, site: &SiteName, crew: &[HostId], stopped_at: SkyTime) -> Vec<HostId> {
+    fn possible_holders(&mut self, site: &str, crew: &[HostId], stopped_at: SkyTime) -> Vec<HostId> {
         self.world.sky.possible_holders(site, crew, stopped_at, self.world.agenda.now())
     }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod bases;
+mod doubted_closes;
 mod evidence;
 mod offers;
 mod recovery;

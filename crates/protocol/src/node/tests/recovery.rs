@@ -142,6 +142,7 @@ fn retired(crew: Crew, ending: Option<CloseRecord>) -> Holding {
         undelivered: Default::default(),
         origin: None,
         site: None,
+        is_settled: true,
     })
 }
 

@@ -26,6 +26,7 @@ fn release(member: MemberId, ending: Option<CloseRecord>) -> PeerBody {
             undelivered: Default::default(),
             origin: None,
             site: None,
+            is_settled: true,
         }),
     }
 }

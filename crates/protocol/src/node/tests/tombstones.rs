@@ -17,6 +17,7 @@ fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
         undelivered: Default::default(),
         origin: None,
         site: None,
+        is_settled: true,
     };
     alone.hear(1, PeerBody::Release { member, tombstone: Box::new(tombstone), is_in_doubt: false });
     alone.sync();
@@ -36,6 +37,7 @@ fn tombstone(since: u64, ending: Option<CloseRecord>) -> Tombstone {
         undelivered: Default::default(),
         origin: None,
         site: None,
+        is_settled: true,
     }
 }
 

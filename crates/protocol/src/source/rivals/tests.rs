@@ -146,3 +146,10 @@ fn only_a_client_that_could_confirm_the_log_is_compared_with() {
     };
     assert_eq!([compared(&[2]), compared(&[])], [vec![2], vec![1, 2]]);
 }
+
+#[test]
+fn no_new_consent_can_give_up_a_converted_close() {
+    let close = crate::fixtures::converted_close();
+    let shown = Evidence { ended: Some(close.clone()), ..evidence(&close.crew, close.crew.since) };
+    assert_eq!(Recovered::new().hearing([showing(shown)]).rivals(0).irreconcilable, Some((HostId(5), true)));
+}

@@ -135,7 +135,7 @@ impl statite_simhost::Host for Surroundings<'_> {
         self.stage.advise(&situation)
     }
 
-    fn possible_holders(&mut self, _: &SiteName, _: &[HostId], _: SkyTime) -> Vec<HostId> {
+    fn possible_holders(&mut self, _: &str, _: &[HostId], _: SkyTime) -> Vec<HostId> {
         (0..6).map(HostId).collect()
     }
 
