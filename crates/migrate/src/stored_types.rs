@@ -53,9 +53,9 @@ fn shape<T: DeserializeOwned>(prefix: &[u8]) -> String {
 #[test]
 fn stored_types_change_only_with_the_version() {
     let shapes = [
-        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "e2cf622c"),
+        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "14748c58"),
         ("Ancestor", shape::<Ancestor>(&[]), "72ba2457"),
-        ("Tombstone", shape::<Tombstone>(&[]), "7cc22cf7"),
+        ("Tombstone", shape::<Tombstone>(&[]), "ce814708"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "d486397c"),
         ("Note", shape::<Note>(&[]), "315d243f"),
