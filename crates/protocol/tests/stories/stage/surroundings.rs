@@ -8,7 +8,7 @@ use statite_protocol::*;
 use statite_simhost::{
     Arrival, Base as _, Step, Transfer, Worked, Workers, act, end_transfer, take_step, work,
 };
-use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
+use statite_sky::{Advice, Situation, SkyTime, StationId};
 
 use super::host::{Base, Host};
 use super::{CLIENT, HOP, Packet, Stage, Tally};
