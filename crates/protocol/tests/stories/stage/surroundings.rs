@@ -8,7 +8,7 @@ use statite_protocol::*;
 use statite_simhost::{
     Arrival, Base as _, Step, Transfer, Worked, Workers, act, end_transfer, take_step, work,
 };
-use statite_sky::{Advice, SiteName, Situation, SkyTime, StationId};
+use statite_sky::{Advice, Situation, SkyTime, StationId};
 
 use super::host::{Base, Host};
 use super::{CLIENT, HOP, Packet, Stage, Tally};
@@ -139,7 +139,7 @@ impl statite_simhost::Host for Surroundings<'_> {
         self.stage.advise(&situation)
     }
 
-    fn possible_holders(&mut self, _: &SiteName, _: &[HostId], _: SkyTime) -> Vec<HostId> {
+    fn possible_holders(&mut self, _: &str, _: &[HostId], _: SkyTime) -> Vec<HostId> {
         (0..6).map(HostId).collect()
     }
 
