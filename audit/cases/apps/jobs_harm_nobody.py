@@ -89,7 +89,7 @@ def an_operator_sees_their_load_and_when_they_are_starved() -> None:
     demand(wait(lambda: cluster.show(session).get("job_cores"), 30, 0.2), "`session show` has no load of jobs")
 
     # The worker's thread gets one core, and a rival there of ordinary priority.
-    source, core = cluster.show(session)["source"], {min(os.sched_getaffinity(0))}
+    source, core = cluster.show(session)["source"], {max(os.sched_getaffinity(0))}
     rival = machine.spawn([sys.executable, "-c", "while True: pass"], cluster.directory / "rival.log")
     for task in [rival.pid, *job_threads(cluster, source)]:
         os.sched_setaffinity(task, core)

@@ -103,7 +103,7 @@ def a_move_takes_the_state_along_and_frees_the_old_workers() -> None:
 @case("jobs", cores=2)
 def through_failed_turns() -> None:
     cluster = Cluster()
-    session, client = cluster.serve("clumsy", jobs.app())
+    _, client = cluster.serve("clumsy", jobs.app())
     # The first failure moves the session, and the second is undone in place.
     client.must_be_served(*(jobs.request("v", kind) for kind in "KpXpXp"))
     demand(len(jobs.settled(client)) == 4, "a turn that failed has submitted a job")
