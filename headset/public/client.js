@@ -436,8 +436,9 @@ export class Session {
     }
     onFirstMoved() {
         this.stage = "served";
-        if (!this.canProbe)
-            void probe(this.urls[this.station]).then((outcome) => (this.canProbe ||= outcome === "answered"));
+        if (this.canProbe || !("location" in globalThis))
+            return;
+        void probe(this.urls[this.station]).then((outcome) => (this.canProbe ||= outcome === "answered"));
     }
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;

@@ -652,7 +652,9 @@ export class Session {
 
   private onFirstMoved(): void {
     this.stage = "served";
-    if (!this.canProbe) void probe(this.urls[this.station]!).then((outcome) => (this.canProbe ||= outcome === "answered"));
+    // Only browsers delay dials.
+    if (this.canProbe || !("location" in globalThis)) return;
+    void probe(this.urls[this.station]!).then((outcome) => (this.canProbe ||= outcome === "answered"));
   }
 
   private open(): void {

@@ -18,7 +18,6 @@ function served(t, urls = "ws://terminal") {
     }
     close() {}
   };
-  t.mock.method(globalThis, "fetch", () => Promise.reject(new TypeError("there is no network")));
   const session = new Session(urls, "token", {
     output: (_, payload) => world.outputs.push([...payload]),
     inputPending: (input) => world.reports.push(`${input} pending`),

@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Session } from "../public/client.js";
 
+globalThis.location = new URL("http://first/");
+
 /** Returns how long after its stations' return a client is served. Each failure makes an address's delay `growth` times as long. */
 async function waitAfterOutage(t, { urls, downMs, growth, mayFetch = true }) {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });

@@ -9,6 +9,7 @@ It also dials every two minutes regardless, by when Firefox has forgotten the ea
 | Not chosen | Why |
 |---|---|
 | The probe that live data makes while a dial hangs | It ends in another dial, which Firefox holds back just as long |
+| Probing outside browsers too, as was first built | Nothing delays dials there, and every client made a second connection |
 | Longer pauses between dials | Every client would be late, in any browser |
 | Probing without knowing that it works | A page with `connect-src wss:` would never dial again |
 
