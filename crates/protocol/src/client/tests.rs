@@ -201,6 +201,17 @@ fn a_source_that_holds_inputs_until_its_outputs_have_crossed_the_link_is_no_outa
     assert!(held(false) && !held(true));
 }
 
+/// T1951. A closing session says that it is congested, so that the client stops repeating its inputs.
+#[test]
+fn congestion_excuses_no_silence_with_the_last_output() {
+    let is_refused_with = |produced| {
+        let outputs = |tenth| Vec::from_iter((tenth == 15).then(Bytes::new));
+        let congested = |tenth| Emit { congested: true, outputs: outputs(tenth), ..emit(1, 0, produced) };
+        is_refused((1..19).map(|tenth| (100 * tenth, congested(tenth))))
+    };
+    assert!(is_refused_with(1) && !is_refused_with(2));
+}
+
 #[test]
 fn steady_progress_through_a_backlog_is_service() {
     assert!(!is_refused(trickle((200..=1800).step_by(200))));
