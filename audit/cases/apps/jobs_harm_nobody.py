@@ -2,7 +2,6 @@
 
 import os
 import sys
-import time
 from pathlib import Path
 
 from harness import Cluster, apps, case, demand, jobs, machine, need, wait, wait_for
@@ -55,8 +54,7 @@ def a_new_session_does_not_take_a_workers_memory() -> None:
     session, client = cluster.serve("model", jobs.app("memory_mib = 256"))
     client.send(jobs.request("n", "H"))
     need(jobs.settled(client)[0].status == jobs.DONE, "the worker did not get its memory")
-    # Each host measures its sessions every 2 s.
-    time.sleep(6)
+    wait_for(lambda: (cluster.show(session).get("worker_bytes") or 0) >= 200 << 20, "the host to measure it", every=0.2)
     created = cluster.attempt("session", "create", "large", "--app", apps.notes(64))
     demand(created.status != 0 and "its sessions' jobs need" in created.text, f"the command said: {created.text}")
     cluster.create("small", apps.echo())
