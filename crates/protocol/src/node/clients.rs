@@ -13,6 +13,9 @@ impl Node {
         client: ClientId,
         message: ClientMessage,
     ) {
+        if matches!(message, ClientMessage::Hello(_)) {
+            self.ask_about_forced_close(now, site, session);
+        }
         let ctx = &mut self.host.at(now, session);
         if let Some(replica) = self.replicas.get_mut(&session) {
             replica.wake = now;
@@ -24,7 +27,7 @@ impl Node {
             lost.station_facts.refresh(ctx, lost.metadata.spec.site);
         }
         let applies = |it: &&Tombstone| it.ending.is_some() && !it.is_in_doubt();
-        let closed = self.tombstones.get(&session).filter(applies);
+        let closed = self.tombstones.get(&session).filter(|it| applies(it) && !it.is_unproven());
         let ending_by = |it: &Tombstone| {
             let unlisted = it.undelivered.unlisted_inputs(it.progress.as_ref().map_or(0, |it| it.inputs));
             it.undelivered.ending(client, hello.acknowledged, hello.outputs, unlisted)

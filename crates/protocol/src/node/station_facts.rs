@@ -17,16 +17,17 @@ pub(super) struct StationFacts {
 }
 
 impl StationFacts {
-    /// Call it whenever the answers are needed. Only a host in range of the site gets any.
-    pub fn refresh(&mut self, ctx: &mut Context, site: SiteName) {
+    /// Call it whenever the answers are needed. Only a host in range of the site gets any. Returns whether it has asked.
+    pub fn refresh(&mut self, ctx: &mut Context, site: SiteName) -> bool {
         if ctx.now < self.ask_at {
-            return;
+            return false;
         }
         self.ask_at = ctx.now + ASK_INTERVAL;
         for number in Vec::from_iter(ctx.host.stations.at(site)) {
             let message = ToStation { session: ctx.session, request: HostRequest::Read };
             ctx.act(Action::SendToStation { to: StationId { site, number }, message });
         }
+        true
     }
 
     pub fn on_answer(&mut self, from: StationId, facts: Facts) {

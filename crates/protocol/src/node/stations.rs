@@ -65,6 +65,9 @@ impl Node {
         report: StationReport,
         relay: Option<HostId>,
     ) {
+        if report.record.facts.end != End::Open {
+            self.on_close_recorded(now, session, from);
+        }
         if self.site_of(session) != Some(from.site) {
             return;
         }

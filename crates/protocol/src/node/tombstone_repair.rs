@@ -22,7 +22,7 @@ pub(super) struct TombstoneRepair {
     /// How far the sweep has got, if one is under way.
     swept_through: Option<SessionId>,
     /// The hosts that have sent a tombstone which one host's word is not enough for.
-    senders: BTreeMap<SessionId, BTreeSet<HostId>>,
+    pub senders: BTreeMap<SessionId, BTreeSet<HostId>>,
 }
 
 impl TombstoneRepair {
@@ -81,6 +81,9 @@ impl Node {
         let knows_later =
             self.tombstones.get(&session).is_some_and(|own| own.crew.since > tombstone.crew.since);
         let is_sound = tombstone.ending.is_some() && tombstone.crew.is_well_formed();
+        if is_sound {
+            self.on_close_shown(now, from, session, &tombstone);
+        }
         if !self.lacks_tombstone(session) || knows_later || !is_sound {
             return;
         }

@@ -307,7 +307,7 @@ fn a_close_that_reached_one_voter_is_named_if_the_others_cannot_do_without_it() 
         assert_eq!(stage.processes[guest].reason(), Some(&Reason::Suspended(PARTLY_CLOSED.into())));
 
         stage.restart_with_disks(whole);
-        stage.await_state(|state| *state == State::Serving);
+        stage.run_until("the guest is served", |stage| stage.processes[guest].is_saved());
     }
 }
 
@@ -330,4 +330,32 @@ fn a_closing_session_is_said_to_be_recovering_only_until_its_log_is_confirmed() 
 
     stage.await_state(|state| !state.is_unconfirmed());
     assert!(matches!(stage.final_refusal(guest).reason, Reason::Ended(_)));
+}
+
+/// R1940: a client was told for good that the session was discarded, and the other two voters then served it.
+#[test]
+fn a_forced_close_is_told_to_a_client_only_once_a_station_or_most_voters_have_it() {
+    for (closed_on, is_recorded) in [(1, false), (1, true), (2, false)] {
+        let mut stage = Stage::without_clients();
+        if is_recorded {
+            stage.record(Facts { end: End::Forced, ..Facts::default() });
+        } else {
+            (0..2).for_each(|station| stage.kill_station(station));
+        }
+        (closed_on..3).for_each(|host| stage.kill(host));
+        (0..closed_on).for_each(|host| drop(stage.operate(host, Request::Discard(stage.spec.id()))));
+        // A station stops telling hosts of a close once one has its tombstone.
+        stage.run(10_000);
+        let guest = stage.open(1, Start::Fresh);
+        stage.send(guest, "input");
+        stage.run(5000);
+        if is_recorded || closed_on == 2 {
+            assert_eq!(stage.processes[guest].reason(), Some(&DISCARDED));
+        } else {
+            assert_eq!(stage.processes[guest].reason(), Some(&Reason::Unreachable));
+            (0..2).for_each(|station| stage.start_station(station));
+            (1..3).for_each(|host| stage.start(host));
+            stage.run_until("the guest is served", |stage| stage.processes[guest].is_saved());
+        }
+    }
 }
