@@ -40,12 +40,12 @@ impl Operator {
     }
 
     /// Has every station that answers pass the operator's configuration on to hosts that lack it, now or later. One that has
-    /// more gives that to `hosts`, and the operator learns it from them. Returns whether any has stored it.
+    /// more gives that to `hosts`, and the operator learns it from them. Returns whether any that counts has stored it.
     ///
     /// A bare majority needs a station, so it gives those that have only just started a moment to connect.
     pub fn spread_through_stations(&mut self, hosts: &[ProcessId]) -> bool {
         let (mut stations, mut is_stored) = (Vec::from_iter(self.cluster.file.stations()), false);
-        let needs_station = self.is_bare_majority(hosts);
+        let (needs_station, quorum) = (self.is_bare_majority(hosts), self.quorum());
         self.within(CATCHING_UP_TIME, |operator| {
             let (own, infos) = (
                 operator.cluster.configuration.stamp,
@@ -54,7 +54,9 @@ impl Operator {
             if infos.iter().flatten().any(|it| own.may_lack(&it.stamp)) {
                 operator.collect_from(hosts);
             }
-            is_stored |= infos.iter().flatten().any(|it| it.stamp == own);
+            is_stored |= stations.iter().zip(&infos).any(|(&station, info)| {
+                quorum.counts_station(station) && info.as_ref().is_ok_and(|it| it.stamp == own)
+            });
             let mut infos = infos.into_iter();
             stations.retain(|_| match infos.next() {
                 Some(Ok(info)) => info.stamp != own,
@@ -252,7 +254,7 @@ impl Operator {
         hosts.iter().zip(replies).map(reservation).collect()
     }
 
-    /// One host that records it is enough, and without any the former hosts merely go on counting.
+    /// One host that records it is enough, and without any the former hosts merely go on counting, and new stations do not.
     pub fn record_confirmation(&mut self, layout: LayoutOrigin, hosts: &[ProcessId]) {
         self.tell_each(
             hosts,

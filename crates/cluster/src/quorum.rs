@@ -1,16 +1,21 @@
-//! Which hosts must take a change for it to be confirmed.
+//! Which hosts and stations must take a change for it to be confirmed.
 //!
 //! That is a majority of the hosts in the book. Any two majorities have a host in common, which is how one operator finds
 //! out about another's change. A change of the hosts themselves would break that, so the former hosts count too until
 //! that change is known to be confirmed, as in Raft's joint consensus. A version names them in signed comments.
+//!
+//! The one host that two bare majorities share may be on an old disk, so a station must have the change too. An operator
+//! asks only the stations that it has heard of. So a version also names the stations whose addition may not be confirmed,
+//! and those do not count.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 
-use statite_net::{AddressBook, HostId, Plane, ProcessId};
+use statite_net::{AddressBook, HostId, Plane, ProcessId, StationId};
 
 const PREFIX: &str = "# The hosts of an earlier version differed so:";
+const NEW_STATION_PREFIX: &str = "# This station counts once its addition is confirmed: ";
 
 type Hosts = BTreeMap<HostId, SocketAddr>;
 
@@ -19,6 +24,9 @@ type Hosts = BTreeMap<HostId, SocketAddr>;
 pub struct Quorum {
     current: Hosts,
     former: Vec<Hosts>,
+    /// Those whose addition is confirmed.
+    stations: BTreeSet<StationId>,
+    has_new_stations: bool,
 }
 
 #[derive(Debug)]
@@ -52,7 +60,12 @@ impl fmt::Display for TooFew {
 impl Quorum {
     pub fn of(book: &AddressBook) -> Self {
         let with_address = |host| Some((host, book.address(host, Plane::Live)?));
-        Self { current: book.host_ids().into_iter().filter_map(with_address).collect(), former: Vec::new() }
+        Self {
+            current: book.host_ids().into_iter().filter_map(with_address).collect(),
+            former: Vec::new(),
+            stations: book.stations.clone(),
+            has_new_stations: false,
+        }
     }
 
     /// Succeeds if `processes` are a majority of the current hosts, and of each set of former ones, without those that are
@@ -92,8 +105,14 @@ impl Quorum {
         })
     }
 
-    pub fn has_former_hosts(&self) -> bool {
-        !self.former.is_empty()
+    /// Whether every operator asks this station, or one that leads to it, before a bare majority changes the layout.
+    pub fn counts_station(&self, station: StationId) -> bool {
+        self.stations.contains(&station)
+    }
+
+    /// Whether it is another once the layout is known to be confirmed.
+    pub fn is_provisional(&self) -> bool {
+        !self.former.is_empty() || self.has_new_stations
     }
 
     /// The hosts that still count and are no longer in the book, with their live addresses.
@@ -102,7 +121,8 @@ impl Quorum {
         all.filter(|(host, _)| !self.current.contains_key(host)).collect()
     }
 
-    /// For a version with `book`: one line for each set of these hosts that differs from that.
+    /// For a version with `book`: one line for each set of these hosts that differs from that, and for each of its stations
+    /// that does not count.
     pub(crate) fn lines(&self, book: &AddressBook) -> String {
         let new = Self::of(book).current;
         let line = |old: &Hosts| {
@@ -112,8 +132,10 @@ impl Quorum {
                 lacked.chain(had.map(|(it, address)| format!(" +{}={address}", it.0))).collect();
             (!words.is_empty()).then(|| format!("{PREFIX}{words}\n"))
         };
+        let new_stations = book.stations.difference(&self.stations);
         BTreeSet::from_iter([&self.current].into_iter().chain(&self.former).filter_map(line))
             .into_iter()
+            .chain(new_stations.map(|it| format!("{NEW_STATION_PREFIX}{it}\n")))
             .collect()
     }
 
@@ -129,9 +151,14 @@ impl Quorum {
             }
             Some(hosts)
         };
+        let comments = || text.lines().take_while(|it| it.starts_with('#'));
+        let new_stations: BTreeSet<StationId> =
+            comments().filter_map(|it| it.strip_prefix(NEW_STATION_PREFIX)?.parse().ok()).collect();
         Self {
-            former: text.lines().take_while(|it| it.starts_with('#')).filter_map(parse).collect(),
+            former: comments().filter_map(parse).collect(),
             current,
+            stations: &book.stations - &new_stations,
+            has_new_stations: !new_stations.is_empty(),
         }
     }
 }
@@ -179,5 +206,24 @@ mod tests {
         assert!(!suffice(&[0, 1, 5]) && !suffice(&[0, 3, 4, 5]) && !suffice(&[0, 2, 3, 4]));
         assert_eq!(quorum.removed(), Quorum::of(&book(&[2, 3, 4])).current);
         assert_eq!(next(quorum.clone(), &third), quorum);
+    }
+
+    #[test]
+    fn an_added_station_counts_in_no_version_until_one_is_confirmed() {
+        let stations = ["farm/1", "Île d'Yeu/1", " farm/2"].map(|it| it.parse::<StationId>().unwrap());
+        let listing = |count| {
+            let mut book = book(&[0, 1, 2]);
+            book.stations.extend(&stations[..count]);
+            book
+        };
+        let next = |quorum: Quorum, count| Quorum::named_in(&quorum.lines(&listing(count)), &listing(count));
+        let counted = |quorum: &Quorum| stations.map(|it| quorum.counts_station(it));
+
+        let first = next(Quorum::of(&listing(0)), 1);
+        assert!(first.is_provisional() && counted(&first) == [false; 3]);
+        let carried = next(next(next(Quorum::of(&listing(1)), 2), 3), 3);
+        assert!(carried.is_provisional() && counted(&carried) == [true, false, false]);
+        let confirmed = next(Quorum::of(&listing(3)), 3);
+        assert!(!confirmed.is_provisional() && counted(&confirmed) == [true; 3]);
     }
 }

@@ -12,7 +12,7 @@ pub(crate) struct Notices {
     pub serial: u64,
     /// The key whose retirement has begun.
     pub retiring: Option<Fingerprint>,
-    /// A layout that is known to be confirmed, so that the hosts before it no longer count.
+    /// A layout that is known to be confirmed, so that the hosts before it no longer count, and its new stations do.
     pub confirmed: Option<LayoutOrigin>,
     removals: Vec<AnnouncedRemoval>,
     /// The key that a station has said is retired.

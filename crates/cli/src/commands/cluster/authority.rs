@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
+use statite_admin::Operator;
 use statite_cluster::{ClusterFile, write_secret};
 use statite_net::{Certificate, ClusterKey, Identity, ProcessId, Trust};
 
@@ -137,7 +138,7 @@ fn retire(
         "nothing was changed. Renew these under the new key, or use --force:\n{}",
         cut_off.join("\n")
     );
-    let lacks_stations = match require_stations(&mut change.operator, &compared) {
+    let lacks_stations = match require_every_station(&mut change.operator, &compared) {
         Err(silent) if !without_majority => return Err(silent),
         heard => heard.is_err(),
     };
@@ -165,6 +166,19 @@ fn retire(
         );
     }
     Ok(outcome)
+}
+
+/// What a station passes on may list more stations, which may have confirmed a later change.
+fn require_every_station(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
+    while operator.is_bare_majority(hosts) {
+        let asked = operator.cluster().file.book.stations.clone();
+        require_stations(operator, hosts)?;
+        operator.collect_from(hosts);
+        if operator.cluster().file.book.stations.is_subset(&asked) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn confirm_retirement(change: &mut Change, mut outcome: Outcome, out: &OperatorArgs) -> Outcome {

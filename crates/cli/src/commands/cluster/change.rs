@@ -34,6 +34,8 @@ pub struct Change<'a> {
     may_publish: bool,
     /// The layout that this change was checked against, if it replaces that and no other.
     replaced: Option<LayoutOrigin>,
+    /// The layout that a majority has taken, if hosts must record its confirmation.
+    to_record: Option<LayoutOrigin>,
     pub layout_change: LayoutChange,
     /// For a retirement without a majority, which gives up on the hosts that are silent.
     pub drops_former_hosts: bool,
@@ -70,6 +72,7 @@ impl<'a> Change<'a> {
             updates_cluster_file,
             may_publish: true,
             replaced: None,
+            to_record: None,
             layout_change: LayoutChange::default(),
             drops_former_hosts: false,
         })
@@ -250,16 +253,14 @@ impl<'a> Change<'a> {
         Ok(outcome)
     }
 
-    /// Says why the layout of `new` is not confirmed, or else has the hosts record that it is, if that matters.
+    /// Says why the hosts have not confirmed the layout of `new`, if they have not.
     fn conclude(&mut self, new: &Configuration, quorum: &Quorum, told: &[Told]) -> Option<String> {
         let (layout, takers) = (self.replaced.and(new.layout_origin())?, takers(told));
         let doubt = match self.operator.check_majority(quorum, &takers) {
             Err(few) => format!("{few} have taken it"),
             Ok(()) if layout.is_forced() => "no majority had reserved it".into(),
             Ok(()) => {
-                if new.quorum().has_former_hosts() {
-                    self.operator.record_confirmation(layout, &takers);
-                }
+                self.to_record = new.quorum().is_provisional().then_some(layout);
                 return None;
             }
         };
@@ -362,17 +363,22 @@ impl<'a> Change<'a> {
         Outcome::new(&current.file, self.publish(&current.configuration, self.everybody()))
     }
 
-    /// They keep it for hosts that return without it while the rest of this majority is silent.
+    /// They keep it for hosts that return without it while the rest of this majority is silent. Only then do
+    /// former hosts stop counting, and new stations begin to.
     pub fn tell_stations_if_confirmed(&mut self, outcome: &mut Outcome) {
         if outcome.is_success()
             && !self.operator.spread_through_stations(outcome.some_takers())
             && self.operator.is_bare_majority(&outcome.takers)
         {
             outcome.add_problem(
-                "it is not confirmed: only a bare majority of the hosts and no station has it, so one lost disk could \
-                 drop it. Run the command again when a station or one more host answers"
+                "it is not confirmed: only a bare majority of the hosts and no station that counts has it, so one lost \
+                 disk could drop it. A new station counts once `statite cluster apply` or `add-stations` has confirmed \
+                 its addition. Run the command again when a station that counts or one more host answers"
                     .into(),
             );
+        }
+        if let Some(layout) = self.to_record.take().filter(|_| outcome.is_success()) {
+            self.operator.record_confirmation(layout, &outcome.takers);
         }
     }
 
