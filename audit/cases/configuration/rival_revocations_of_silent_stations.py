@@ -1,6 +1,6 @@
 """stations.md says that two commands cannot take both of a site's stations. Here both stations are down."""
 
-from harness import Cluster, apps, case, changes, demand, expected_to_fail
+from harness import Cluster, apps, case, changes, demand
 
 
 def revoke_both(at_once):
@@ -19,9 +19,27 @@ def revoke_both(at_once):
 
 
 @case("O1607")
-@expected_to_fail("no station left")
 def at_once():
     revoke_both(at_once=True)
+
+
+@case("O1607", seconds=30)
+def through_hosts_that_are_no_majority():
+    """Each operator reaches one host, so neither could see the other's mark."""
+    cluster = Cluster()
+    cluster.serve("job", apps.notes())
+    stations, other = cluster.stations, changes.other_operator(cluster, "other")
+    stations.kill(*stations.names)
+    cluster.kill(1, 2)
+    first = cluster.attempt("cluster", "revoke", "station", "farm/1", "--will-never-run", "--discard-records")
+    cluster.kill(0)
+    cluster.start(1, 2)
+    cluster.attempt("cluster", "revoke", "station", "farm/2", "--will-never-run", "--discard-records", file=other)
+    cluster.start(0)
+    changes.wait_for_version(cluster, 2)
+    cluster.operate("cluster", "apply", file=other)
+    demand(stations.states(), "the site has no station left")
+    demand(first.status == 2 and "majority" in first.text, f"the first command exited with {first.status}: {first.text}")
 
 
 @case("O1607")

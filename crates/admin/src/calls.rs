@@ -3,6 +3,7 @@
 //! A [`Call`] is one message on [`LANE`], encoded by [`statite_protocol::wire`], and gets one [`Reply`].
 //! A connection has at most one call outstanding. Every call may be repeated safely.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use statite_net::{Lane, StationId, Versions};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{Entry, Index, Position, SessionId, SessionSpec};
 
-use super::{Cursor, Page, Removal, StationCall, StationReply, Topic};
+use super::{Cursor, Departure, Page, Removal, StationCall, StationReply, Topic};
 
 pub const LANE: Lane = Lane(0);
 
@@ -88,6 +89,8 @@ pub enum Call {
         offer: Vec<Signed>,
         removal: Removal,
     },
+    /// The host stores or removes a command's mark on a station that it is revoking. Answered with `LeavingStations`.
+    Departure(StationId, Departure),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,6 +117,8 @@ pub enum Reply {
     NotStored(String),
     ConnectedStations(Vec<StationId>),
     Station(StationReply),
+    /// Those that have a mark on the host's disk, or are revoked.
+    LeavingStations(BTreeSet<StationId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,51 +2,112 @@
 //!
 //! Rival versions of the configuration are merged, so nothing there can refuse one. Instead each command marks its station
 //! as leaving, and then looks for another that is not. Of two such commands, at least one sees the other's mark.
+//!
+//! A station keeps its own marks. Hosts keep them too, because a silent station can neither take one nor show one.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use statite_net::StationId;
+use statite_net::{ProcessId, StationId};
 
 use super::stations::SETTLING_TIME;
-use super::{Operator, StationCall, StationReply};
+use super::{Call, Operator, Reply, StationCall, StationReply};
 
 /// Each command draws a number for its mark, so that it cannot remove another's.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Departure {
-    /// These two are answered with whether the station's disk has that mark.
+    /// A station answers these two with whether its disk has that mark.
     Mark(u64),
     Unmark(u64),
-    /// Answered with whether it has any.
+    /// A station answers with whether it has any.
     Ask,
 }
 
-impl Operator {
-    /// Returns the mark's number once it is on the station's disk. It stays there, since a revocation that has been
-    /// signed can reach the hosts at any later time.
-    pub fn mark_as_leaving(&mut self, station: StationId) -> Option<u64> {
-        let mark = rand::random();
-        let stored =
-            self.within(SETTLING_TIME, |it| it.departure(station, Departure::Mark(mark))?.then_some(mark));
-        if stored.is_none() {
-            self.unmark_as_leaving(station, mark);
+impl Departure {
+    pub fn new_mark() -> u64 {
+        rand::random()
+    }
+}
+
+/// What the hosts said as they stored a command's mark.
+#[derive(Clone, Debug, Default)]
+pub struct MarksOnHosts {
+    /// Those that have stored it.
+    pub hosts: Vec<ProcessId>,
+    /// Then any other command that has marked a majority either shows in `leaving`, or sees this one's mark.
+    pub are_a_majority: bool,
+    pub leaving: BTreeSet<StationId>,
+}
+
+/// The other stations of a site, as a command that revokes one sees them.
+#[derive(Debug, Default, PartialEq)]
+pub struct OtherStations {
+    pub leaving: Vec<StationId>,
+    pub staying_and_answering: Vec<StationId>,
+    pub staying_and_silent: Vec<StationId>,
+    /// Silent, and too few hosts have answered to tell whether they are leaving.
+    pub unknown: Vec<StationId>,
+}
+
+impl OtherStations {
+    /// Each station comes with whether it has a mark, if it has answered.
+    fn sort(answers: impl IntoIterator<Item = (StationId, Option<bool>)>, marks: &MarksOnHosts) -> Self {
+        let mut others = Self::default();
+        for (station, answer) in answers {
+            let list = match answer {
+                _ if marks.leaving.contains(&station) => &mut others.leaving,
+                Some(true) => &mut others.leaving,
+                Some(false) => &mut others.staying_and_answering,
+                None if marks.are_a_majority => &mut others.staying_and_silent,
+                None => &mut others.unknown,
+            };
+            list.push(station);
         }
-        stored
+        others
+    }
+
+    pub fn is_any_staying(&self) -> bool {
+        !self.staying_and_answering.is_empty() || !self.staying_and_silent.is_empty()
+    }
+}
+
+impl Operator {
+    /// Returns whether the mark is on the station's disk. It stays there, since a revocation that has been signed can
+    /// reach the hosts at any later time.
+    pub fn mark_as_leaving(&mut self, station: StationId, mark: u64) -> bool {
+        self.within(SETTLING_TIME, |it| it.departure(station, Departure::Mark(mark))?.then_some(())).is_some()
     }
 
     pub fn unmark_as_leaving(&mut self, station: StationId, mark: u64) {
         self.within(SETTLING_TIME, |it| it.departure(station, Departure::Unmark(mark)).filter(|has| !has));
     }
 
-    /// Whether another station of its site is not leaving. With `needs_records`, that one must answer, and have copied
-    /// the records of this one and of any other that is leaving.
-    pub fn is_survived(&mut self, station: StationId, needs_records: bool) -> bool {
-        let others = self.stations_at(station.site).into_iter().filter(|&it| it != station);
-        let answers = Vec::from_iter(others.map(|it| (it, self.departure(it, Departure::Ask))));
-        let those = |answer| answers.iter().filter(move |it| it.1 == answer).map(|it| it.0);
-        if !needs_records {
-            return those(Some(true)).count() < answers.len();
+    pub fn mark_on_hosts(&mut self, hosts: &[ProcessId], station: StationId, mark: u64) -> MarksOnHosts {
+        let replies = self.call_each(hosts, &Call::Departure(station, Departure::Mark(mark)));
+        let mut marks = MarksOnHosts::default();
+        for (&host, reply) in hosts.iter().zip(replies) {
+            if let Ok(Reply::LeavingStations(leaving)) = reply {
+                marks.hosts.push(host);
+                marks.leaving.extend(leaving);
+            }
         }
-        those(Some(false))
-            .any(|other| those(Some(true)).chain([station]).all(|it| self.has_copied(other, it)))
+        marks.are_a_majority = self.check_majority(&self.quorum(), &marks.hosts).is_ok();
+        marks
+    }
+
+    pub fn unmark_on_hosts(&mut self, hosts: &[ProcessId], station: StationId, mark: u64) {
+        self.call_each(hosts, &Call::Departure(station, Departure::Unmark(mark)));
+    }
+
+    pub fn stations_beside(&mut self, station: StationId, marks: &MarksOnHosts) -> OtherStations {
+        let others = self.stations_at(station.site).into_iter().filter(|&it| it != station);
+        OtherStations::sort(others.map(|it| (it, self.departure(it, Departure::Ask))), marks)
+    }
+
+    /// Whether one of `others` that stays has copied the records of `station`, and of any other that is leaving.
+    pub fn are_records_kept(&mut self, station: StationId, others: &OtherStations) -> bool {
+        let leaving = || others.leaving.iter().copied().chain([station]);
+        others.staying_and_answering.iter().any(|&other| leaving().all(|it| self.has_copied(other, it)))
     }
 
     fn has_copied(&mut self, station: StationId, other: StationId) -> bool {
@@ -57,5 +118,23 @@ impl Operator {
     fn departure(&mut self, station: StationId, departure: Departure) -> Option<bool> {
         let is_leaving = |reply| if let StationReply::IsLeaving(is) = reply { Some(is) } else { None };
         self.call_stations(&[station], &StationCall::Departure(departure), is_leaving).pop()?.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_station_stays_only_if_no_mark_is_seen_and_itself_or_a_majority_was_asked() {
+        let other: StationId = "farm/2".parse().unwrap();
+        let stays = |answer, are_a_majority, is_marked_on_a_host: bool| {
+            let leaving = is_marked_on_a_host.then_some(other).into_iter().collect();
+            let marks = MarksOnHosts { hosts: Vec::new(), are_a_majority, leaving };
+            OtherStations::sort([(other, answer)], &marks).is_any_staying()
+        };
+        assert!(stays(Some(false), false, false) && stays(None, true, false));
+        assert!(!stays(None, false, false) && !stays(Some(true), true, false));
+        assert!(!stays(None, true, true) && !stays(Some(false), false, true));
     }
 }

@@ -37,7 +37,7 @@ use statite_protocol::{HostId, SessionId};
 pub use self::calls::*;
 pub use self::cells::Callee;
 pub use self::create::NewSession;
-pub use self::departure::Departure;
+pub use self::departure::{Departure, MarksOnHosts, OtherStations};
 pub use self::discard::Discarded;
 pub use self::feed::*;
 pub use self::forced_close::ForcedClose;

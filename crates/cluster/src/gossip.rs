@@ -2,8 +2,10 @@
 //!
 //! A host states what it has when a connection opens, and again when that changes. Whoever lacks something asks for it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use statite_net::{HostId, Lane, LastingKey, LastingPublicKey};
+use statite_net::{HostId, Lane, LastingKey, LastingPublicKey, StationId};
 
 use crate::{LayoutOrigin, Signed, Stamp};
 
@@ -43,6 +45,8 @@ pub struct Standing {
     pub confirmed_layout: Option<LayoutOrigin>,
     /// The retirement of the stamp's authority has been announced.
     pub is_retiring: bool,
+    /// The stations that are being revoked, each with the number of a command's mark.
+    pub departures: BTreeSet<(StationId, u64)>,
 }
 
 /// Asks a host to show, with its lasting key, that it is the one that had that name before.

@@ -179,6 +179,9 @@ impl AdminWorker {
                 self.configurator.expect_removal(&offer, removal).map_err(|error| error.to_string())?;
                 Reply::Done
             }
+            Call::Departure(station, departure) => Reply::LeavingStations(
+                self.configurator.note_departure(station, departure).map_err(|error| error.to_string())?,
+            ),
             Call::ReserveLayout { from, to, offer } => {
                 Reply::Reservation(self.configurator.reserve_layout(from, to, &offer))
             }

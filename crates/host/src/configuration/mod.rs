@@ -13,15 +13,16 @@ mod gossip;
 mod notices;
 mod stored;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use statite_admin::{HostInfo, Removal, Reservation};
+use statite_admin::{Departure, HostInfo, Removal, Reservation};
 use statite_cluster::gossip::{DiskId, Standing};
 use statite_cluster::{Cluster, Configuration, LayoutOrigin, Quorum, Signed, Unusable, read_secret};
-use statite_net::{Authority, Credential, Identity, Invalid, LastingKey, Shared, Trust, Versions};
+use statite_net::{Authority, Credential, Identity, Invalid, LastingKey, Shared, StationId, Trust, Versions};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::Layout;
 use statite_protocol::{Input, StationList};
@@ -175,6 +176,26 @@ impl Configurator {
             && version.signer(&trust.authorities).is_none_or(|it| Some(it.fingerprint()) == retiring)
     }
 
+    /// Returns the stations that are leaving. A revoked one is among them, since the operator may not know that it is.
+    pub fn note_departure(
+        &self,
+        station: StationId,
+        departure: Departure,
+    ) -> Result<BTreeSet<StationId>, HostError> {
+        let mut leaving = BTreeSet::new();
+        self.note(|Notices { departures, .. }| {
+            match departure {
+                Departure::Mark(mark) => _ = departures.insert((station, mark)),
+                Departure::Unmark(mark) => _ = departures.remove(&(station, mark)),
+                Departure::Ask => {}
+            }
+            leaving.clone_from(&self.cluster().file.revoked.stations);
+            departures.retain(|(it, _)| !leaving.contains(it));
+            leaving.extend(departures.iter().map(|(it, _)| it));
+        })?;
+        Ok(leaving)
+    }
+
     fn note(&self, change: impl FnOnce(&mut Notices)) -> Result<(), HostError> {
         let stored = self.stored.lock();
         let mut notices = self.notices.lock().clone();
@@ -300,6 +321,7 @@ impl Configurator {
             reserved_layout: stored.reservation(authority),
             confirmed_layout: notices.confirmed,
             is_retiring: notices.retiring == Some(authority),
+            departures: notices.departures,
         }
     }
 
@@ -318,12 +340,13 @@ impl Configurator {
                 stored.save_reservation(authority, layout)?;
             }
             drop(stored);
-            if !peer.is_retiring && confirmed.is_none() {
+            if !peer.is_retiring && confirmed.is_none() && peer.departures.is_empty() {
                 return Ok(());
             }
             self.note(|notices| {
                 notices.retiring = peer.is_retiring.then_some(authority).or(notices.retiring);
                 notices.confirmed = confirmed.or(notices.confirmed);
+                notices.departures.extend(&peer.departures);
             })
         };
         if let Err(error) = take() {

@@ -1,10 +1,12 @@
 //! What operators have told this host about changes that take several steps. It is stored before they are answered.
 //! A station's word that a key is retired is kept with it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use statite_admin::Removal;
 use statite_cluster::{Configuration, LayoutOrigin};
-use statite_net::Fingerprint;
+use statite_net::{Fingerprint, StationId};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Notices {
@@ -17,6 +19,9 @@ pub(crate) struct Notices {
     removals: Vec<AnnouncedRemoval>,
     /// The key that a station has said is retired.
     pub retired: Option<Fingerprint>,
+    /// The stations that are being revoked, each with the number of a command's mark.
+    #[serde(default)]
+    pub departures: BTreeSet<(StationId, u64)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -7,9 +7,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
-use statite_admin::{Call, Operator, Reply};
+use statite_admin::{Call, Departure, MarksOnHosts, Operator, Reply};
 use statite_cluster::{Cluster, Revoked, RevokedClient};
-use statite_net::{Fingerprint, StationId, Trust};
+use statite_net::{Fingerprint, ProcessId, StationId, Trust};
 use statite_protocol::wire::{Request, Response};
 use statite_protocol::{ClientId, HostId, SessionId};
 
@@ -17,6 +17,7 @@ use super::change::Change;
 use crate::cluster_files::read_credential;
 use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
+use crate::output::list;
 
 const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const DIALLING_TIME: Duration = Duration::from_secs(3);
@@ -82,7 +83,8 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
                 "the cluster has no station {station}; `statite status` lists its stations"
             );
             if !file.revoked.stations.contains(&station) {
-                ensure_station_may_go(&mut change.operator, &args)?;
+                let hosts = Vec::from_iter(change.everybody().into_iter().filter(|it| it.cell.is_first()));
+                ensure_station_may_go(&mut change.operator, &hosts, &args)?;
             }
             revoked.stations.insert(station);
             discards_at = args.discard_records.then_some(station.site);
@@ -117,7 +119,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
 }
 
 /// Stations alone know of a close by force or a takeover while the session's crew is out of reach.
-fn ensure_station_may_go(operator: &mut Operator, args: &StationArgs) -> Result<()> {
+fn ensure_station_may_go(operator: &mut Operator, hosts: &[ProcessId], args: &StationArgs) -> Result<()> {
     let station = args.station;
     let is_last = operator.stations_at(station.site) == [station];
     ensure!(
@@ -133,24 +135,44 @@ fn ensure_station_may_go(operator: &mut Operator, args: &StationArgs) -> Result<
          make sure that it never starts on its disk again, and give --will-never-run. To shut it out at once, revoke its \
          credential"
     );
-    let is_survived = |it: &mut Operator| it.is_survived(station, !args.discard_records);
+    let are_records_kept = |it: &mut Operator| {
+        let others = it.stations_beside(station, &MarksOnHosts::default());
+        it.are_records_kept(station, &others).then_some(())
+    };
     ensure!(
-        args.discard_records || operator.within(COPYING_TIME, |it| is_survived(it).then_some(())).is_some(),
+        args.discard_records || operator.within(COPYING_TIME, are_records_kept).is_some(),
         "nothing was changed, because no other station that answers has finished copying the records of {station}, \
          but for any that is being revoked itself. \
          Without them a closed session could serve again. Start the site's stations and repeat the command; or give \
          --discard-records if those records are gone. To shut it out at once, revoke its credential"
     );
-    let mark = if is_running { operator.mark_as_leaving(station) } else { None };
-    ensure!(
-        args.will_never_run || mark.is_some(),
-        "nothing was changed, because {station} has not stored that it is being revoked. Try again; or stop it for good, \
-         and give --will-never-run"
-    );
-    if is_last || is_survived(operator) {
+    let mark = Departure::new_mark();
+    let is_marked = is_running && operator.mark_as_leaving(station, mark);
+    let unmark = |it: &mut Operator| is_running.then(|| it.unmark_as_leaving(station, mark));
+    if !is_marked && !args.will_never_run {
+        unmark(operator);
+        bail!(
+            "nothing was changed, because {station} has not stored that it is being revoked. Try again; or stop it for \
+             good, and give --will-never-run"
+        );
+    }
+    if is_last {
         return Ok(());
     }
-    mark.into_iter().for_each(|mark| operator.unmark_as_leaving(station, mark));
+    let marks = operator.mark_on_hosts(hosts, station, mark);
+    let others = operator.stations_beside(station, &marks);
+    if others.is_any_staying() && (args.discard_records || operator.are_records_kept(station, &others)) {
+        return Ok(());
+    }
+    unmark(operator);
+    operator.unmark_on_hosts(hosts, station, mark);
+    ensure!(
+        others.unknown.is_empty(),
+        "nothing was changed, because only a majority of the hosts could tell whether these silent stations are being \
+         revoked too: {}. Try again when one of them or a majority answers. To shut {station} out at once, revoke its \
+         credential",
+        list(&others.unknown)
+    );
     bail!(
         "nothing was changed, because the station that would be left without {station} is being revoked too, or has \
          just fallen silent. Run `statite cluster add-stations` for one more, or try again"
