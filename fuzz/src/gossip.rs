@@ -34,7 +34,7 @@ pub fn message(data: &[u8]) {
             Message::Have(stamp) => _ = (known.stamp.may_lack(&stamp), known.may_trust_more_than(&stamp)),
             Message::Want => _ = Configuration::unsigned(first_file()).recall(known.offer()),
             Message::Offer(offer) => known = known.merge(&offer).unwrap_or(known),
-            Message::Disk(_) | Message::Standing(_) => {}
+            Message::Disk(_) | Message::Standing(_) | Message::Retirement(..) => {}
         }
     }
 }

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use statite_net::{Authority, Fingerprint};
+use statite_net::{Authority, Endorsement, Fingerprint};
 
 use crate::file::ClusterFile;
 use crate::version::Version;
@@ -20,6 +20,7 @@ pub(crate) struct Authorities {
     pub added: Vec<Authority>,
     pub retired: BTreeSet<Fingerprint>,
     pub installed: Authority,
+    endorsements: Vec<Endorsement>,
 }
 
 impl Authorities {
@@ -30,6 +31,7 @@ impl Authorities {
             added: trusted.collect(),
             retired: file.revoked.authorities.clone(),
             installed: file.newest_authority().clone(),
+            endorsements: file.endorsements.clone(),
         }
     }
 
@@ -68,7 +70,19 @@ impl Authorities {
                 after.added.push(new.clone());
             }
         }
+        after.endorsements.clear();
+        self.endorsements.iter().chain(&version.file.endorsements).for_each(|it| after.keep(it));
         Some(after)
+    }
+
+    /// Keeps the first genuine endorsement of each key by another of this cluster's. So no later version, as from the holder
+    /// of a leaked key, can take one away or put another in its place.
+    fn keep(&mut self, new: &Endorsement) {
+        let is_known = |key| self.trusts(key) || self.has_retired(key);
+        let is_first = self.endorsements.iter().all(|it| it.successor != new.successor);
+        if is_first && is_known(&new.signer) && is_known(&new.successor) && new.is_genuine() {
+            self.endorsements.push(new.clone());
+        }
     }
 
     /// `file` with these authorities in place of its own. The next is the installed one if that has been added.
@@ -77,6 +91,8 @@ impl Authorities {
         added.sort_by_key(|it| (*it != self.installed, Some(it) != file.next_authority.as_ref()));
         let mut added = added.into_iter();
         file.revoked.authorities = self.retired.clone();
+        file.endorsements.clone_from(&self.endorsements);
+        file.endorsements.sort_by_key(|it| it.successor.fingerprint());
         let (authority, next_authority) = (self.current.clone(), added.next());
         ClusterFile { authority, next_authority, rival_authorities: added.collect(), ..file }
     }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use statite_net::Authority;
+use statite_net::{Authority, Endorsement};
 
 use crate::authorities::Authorities;
 use crate::file::{self, ClusterFile, FileError};
@@ -122,9 +122,14 @@ impl Configuration {
         differs && self.stamp.may_lack(other) && !self.file.revoked.authorities.contains(&other.authority)
     }
 
-    /// Whether a process with the stamp `other` has retired this configuration's first authority for one that it has added.
-    pub fn is_retired_at(&self, other: &Stamp) -> bool {
-        self.known.authorities.added.iter().any(|it| it.fingerprint() == other.authority)
+    /// Whether a process with the stamp `other` has retired this configuration's first authority for one that it has added,
+    /// or to which `chain` leads.
+    pub fn is_retired_at(&self, other: &Stamp, chain: &[Endorsement]) -> bool {
+        let authorities = &self.known.authorities;
+        let endorsed = Endorsement::successors(&self.file.trust().authorities, chain);
+        let mut later =
+            authorities.added.iter().chain(endorsed.iter().filter(|it| !authorities.has_retired(it)));
+        later.any(|it| it.fingerprint() == other.authority)
     }
 
     /// Adds the versions that a trusted authority has signed. Fails if the newest offered version is unusable

@@ -10,7 +10,9 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use statite_net::{AddressBook, Authority, Config, Credential, Fingerprint, Plane, ProcessId, Trust};
+use statite_net::{
+    AddressBook, Authority, Config, Credential, Endorsement, Fingerprint, Plane, ProcessId, Trust,
+};
 use statite_sky::{SiteName, SkyConfig, StationId};
 
 use crate::revoked::Revoked;
@@ -31,6 +33,9 @@ pub struct ClusterFile {
     /// names more than two, so that signing one never vouches for what a rival added.
     #[serde(skip)]
     pub rival_authorities: Vec<Authority>,
+    /// Each key's signature of the next, for hosts that have missed a replacement.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub endorsements: Vec<Endorsement>,
     /// When the sky's schedule begins, such as `"2027-01-04T09:00:00Z"`.
     #[serde(with = "statite_sky::input::time")]
     pub epoch: SystemTime,
@@ -69,12 +74,14 @@ pub enum FileError {
 
 impl ClusterFile {
     pub fn new(authority: Authority, epoch: SystemTime, book: AddressBook, sky: SkyConfig) -> Self {
-        let (version, next_authority, rival_authorities, bind, site_binds, revoked) = <_>::default();
+        let (version, next_authority, rival_authorities, endorsements, bind, site_binds, revoked) =
+            <_>::default();
         Self {
             version,
             authority,
             next_authority,
             rival_authorities,
+            endorsements,
             epoch,
             mtu: default_mtu(),
             bind,

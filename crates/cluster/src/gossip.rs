@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use statite_net::{HostId, Lane, LastingKey, LastingPublicKey, StationId};
+use statite_net::{Endorsement, HostId, Lane, LastingKey, LastingPublicKey, StationId};
 
 use crate::{LayoutOrigin, Signed, Stamp};
 
@@ -27,6 +27,8 @@ pub enum Message {
     /// The sender's disk, between the hosts of the first cell. It is answered with `Standing`.
     Disk(DiskId),
     Standing(Box<Standing>),
+    /// A station's `Have`, for a host whose key it has retired. That may know none of the keys since.
+    Retirement(Stamp, Vec<Endorsement>),
 }
 
 /// Drawn at random by a host that starts with an empty disk.

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::SystemTime;
 
 use statite_cluster::*;
-use statite_net::{AddressBook, AddressRule, ClusterKey, Credential, HostId};
+use statite_net::{AddressBook, AddressRule, ClusterKey, Credential, Endorsement, HostId};
 
 #[test]
 fn files_read_back_as_written_and_secrets_are_private() {
@@ -218,6 +218,20 @@ fn a_process_that_has_missed_any_number_of_keys_can_follow_a_peers_offer() {
         }
         assert_eq!(start.recall(peer.offer()).unwrap().offer(), peer.offer());
     }
+}
+
+#[test]
+fn a_keys_endorsement_outlasts_rival_versions_and_shows_its_retirement_to_a_process_that_missed_both_steps() {
+    let [old, new, thief] = keys();
+    let start = loaded(&version(&old, 1), &old, |text| text);
+    let endorsed = vec![Endorsement::new(&old, new.authority())];
+    let forged = vec![Endorsement::new(&thief, new.authority()), Endorsement::new(&thief, old.authority())];
+    let added = ClusterFile { endorsements: endorsed.clone(), ..adding(&old, &new, 2) };
+    let rival = ClusterFile { endorsements: forged.clone(), ..version(&old, 3) };
+    let retired = after(&start, &[(&added, &old), (&rival, &old), (&retiring(&[&old], &new, 4), &new)]);
+    assert_eq!(retired.file.endorsements, endorsed);
+    assert!(start.is_retired_at(&retired.stamp, &endorsed));
+    assert!(!start.is_retired_at(&retired.stamp, &forged) && !start.is_retired_at(&start.stamp, &endorsed));
 }
 
 #[test]

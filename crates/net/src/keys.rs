@@ -188,7 +188,7 @@ fn common_name(name: &str) -> DistinguishedName {
 }
 
 impl Authority {
-    fn parse(bytes: Vec<u8>) -> Option<Self> {
+    pub(crate) fn parse(bytes: Vec<u8>) -> Option<Self> {
         let certificate = CertificateDer::from(bytes);
         webpki::anchor_from_trusted_cert(&certificate).ok()?;
         Some(Self(certificate))
@@ -237,7 +237,7 @@ fn split_certificate(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     }
 }
 
-fn decode<T>(
+pub(crate) fn decode<T>(
     text: &str,
     prefix: &'static str,
     what: &'static str,

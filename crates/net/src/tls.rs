@@ -13,10 +13,12 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
+use serde::{Deserialize, Serialize};
 
 use crate::certificate::Certificate;
+use crate::config::Config;
+use crate::endorsement::Endorsement;
 use crate::keys::{Authority, Credential};
-use crate::trust::Trust;
 use crate::verifier::Verifier;
 use crate::version::{self, Versions};
 
@@ -35,35 +37,44 @@ impl TimeProvider for FixedTime {
     }
 }
 
-pub(crate) fn dialling(
-    own: &Credential,
-    trust: &Arc<Trust>,
-    versions: Versions,
-    is_shared: bool,
-) -> Result<Arc<QuicClientConfig>, Error> {
-    let (Credential { seed, certificate, .. }, roots) = (own, roots(&trust.authorities)?);
+/// What an endpoint says of itself in the handshake. It takes the place of the intermediate certificates, which TLS
+/// carries without reading them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Extras {
+    pub endorsements: Vec<Endorsement>,
+}
+
+impl Extras {
+    pub fn among(intermediates: &[CertificateDer<'_>]) -> Option<Self> {
+        postcard::from_bytes(intermediates.first()?).ok()
+    }
+}
+
+fn chain(own: &Config) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let extras = Extras { endorsements: own.endorsements.clone() };
+    Ok(vec![own.credential.certificate.der.clone(), postcard::to_stdvec(&extras)?.into()])
+}
+
+pub(crate) fn dialling(own: &Config, versions: Versions) -> Result<Arc<QuicClientConfig>, Error> {
+    let (Config { credential, trust, is_shared, .. }, roots) = (own, roots(&own.trust.authorities)?);
     let standard = WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?;
     let mut config = rustls::ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(Verifier::new(standard, trust))
-        .with_client_auth_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
-    config.alpn_protocols = versions.alpn(&[if is_shared { version::SHARED } else { "" }]);
+        .with_client_auth_cert(chain(own)?, credential.seed.pkcs8().into())?;
+    config.alpn_protocols = versions.alpn(&[if *is_shared { version::SHARED } else { "" }]);
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config.try_into()?))
 }
 
-pub(crate) fn accepting(
-    own: &Credential,
-    trust: &Arc<Trust>,
-    versions: Versions,
-) -> Result<Arc<QuicServerConfig>, Error> {
-    let (Credential { seed, certificate, .. }, roots) = (own, roots(&trust.authorities)?);
+pub(crate) fn accepting(own: &Config) -> Result<Arc<QuicServerConfig>, Error> {
+    let (Config { credential, trust, versions, .. }, roots) = (own, roots(&own.trust.authorities)?);
     let standard = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
     let mut config = rustls::ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(Verifier::new(standard, trust))
-        .with_single_cert(vec![certificate.der.clone()], seed.pkcs8().into())?;
+        .with_single_cert(chain(own)?, credential.seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn(&["", version::SHARED]);
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config.try_into()?))

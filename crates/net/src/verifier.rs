@@ -1,5 +1,6 @@
 //! TLS's check of a peer's certificate. It accepts just what the standard check does, unless the endpoint
-//! [dials only hosts of a retired authority](Trust::dials_only_retired).
+//! [dials only hosts of a retired authority](Trust::dials_only_retired), or the caller is a station whose issuer a
+//! trusted one has [endorsed](Endorsement).
 //!
 //! It adds a reason to one kind of failure: a certificate of a retired authority gets the alert for a revoked one. So
 //! its holder can tell that it will never be accepted from meeting a host that has yet to hear of a new key.
@@ -13,6 +14,9 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
 use crate::certificate::Certificate;
+use crate::endorsement::Endorsement;
+use crate::identity::Identity;
+use crate::tls::{self, Extras};
 use crate::trust::{Invalid, Trust};
 
 #[derive(Debug)]
@@ -28,6 +32,16 @@ impl<V: ?Sized> Verifier<V> {
 
     fn check_issuer(&self, certificate: &CertificateDer<'_>) -> Option<Result<(), Invalid>> {
         Certificate::parse(certificate).map(|it| self.trust.check_issuer(&it))
+    }
+
+    fn is_endorsed_station(&self, certificate: &CertificateDer<'_>, chain: &[CertificateDer<'_>]) -> bool {
+        let station =
+            Certificate::parse(certificate).filter(|it| matches!(it.identity, Identity::Station(_)));
+        station.zip(Extras::among(chain)).is_some_and(|(station, extras)| {
+            let mut successors = Endorsement::successors(&self.trust.authorities, &extras.endorsements);
+            successors.retain(|it| !self.trust.retired.contains(&it.fingerprint()));
+            tls::verify(&successors, &station).is_ok()
+        })
     }
 
     fn explain(&self, error: Error, certificate: &CertificateDer<'_>) -> Error {
@@ -68,7 +82,7 @@ impl ServerCertVerifier for Verifier<WebPkiServerVerifier> {
     fn verify_server_cert(
         &self,
         own: &CertificateDer<'_>,
-        chain: &[CertificateDer<'_>],
+        _: &[CertificateDer<'_>],
         name: &ServerName<'_>,
         ocsp: &[u8],
         now: UnixTime,
@@ -79,9 +93,7 @@ impl ServerCertVerifier for Verifier<WebPkiServerVerifier> {
                 _ => Err(CertificateError::UnknownIssuer.into()),
             };
         }
-        self.standard
-            .verify_server_cert(own, chain, name, ocsp, now)
-            .map_err(|error| self.explain(error, own))
+        self.standard.verify_server_cert(own, &[], name, ocsp, now).map_err(|error| self.explain(error, own))
     }
 }
 
@@ -98,6 +110,9 @@ impl ClientCertVerifier for Verifier<dyn ClientCertVerifier> {
         chain: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.standard.verify_client_cert(own, chain, now).map_err(|error| self.explain(error, own))
+        match self.standard.verify_client_cert(own, &[], now) {
+            Err(_) if self.is_endorsed_station(own, chain) => Ok(ClientCertVerified::assertion()),
+            verdict => verdict.map_err(|error| self.explain(error, own)),
+        }
     }
 }

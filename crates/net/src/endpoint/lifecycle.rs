@@ -164,7 +164,7 @@ impl Endpoint {
         if route.open.iter().any(|&handle| Some(self.links.get(handle).quic.remote_address()) == address) {
             return;
         }
-        if let Ok(tls) = tls::dialling(&self.config.credential, &self.config.trust, Versions::NONE, false) {
+        if let Ok(tls) = tls::dialling(&self.config, Versions::NONE) {
             self.begin_handshake(host, tls, Stage::Checking { host, is_known: false }, Instant::now());
         }
     }

@@ -130,6 +130,7 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     let old = if operator.cluster().configuration.stamp.is_unsigned { &in_force } else { operator.cluster() };
 
     file.revoked.extend(&old.file.revoked);
+    file.endorsements.clone_from(&old.file.endorsements);
     // Like a revocation, an authority that another operator has added stays.
     let trusted = old.file.trust().authorities;
     if file.authority == old.file.authority && trusted.contains(file.newest_authority()) {

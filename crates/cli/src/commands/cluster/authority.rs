@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use statite_admin::Operator;
 use statite_cluster::{ClusterFile, write_secret};
-use statite_net::{Certificate, ClusterKey, Identity, ProcessId, Trust};
+use statite_net::{Certificate, ClusterKey, Endorsement, Identity, ProcessId, Trust};
 
 use super::change::{Change, Outcome};
 use super::difference::differences;
@@ -85,12 +85,19 @@ fn add(change: &mut Change, path: &Path) -> Result<Outcome> {
         "that key has been retired; make another"
     );
     // If it was added from another machine, this one's cluster file still needs it.
-    let needs_no_adding = new == file.authority || change.cluster_file_trusts(&new);
+    let is_old_key = change.key.authority() == file.authority;
+    let lacks_endorsement = is_old_key && file.endorsements.iter().all(|it| it.successor != new);
+    let needs_no_adding = new == file.authority || (change.cluster_file_trusts(&new) && !lacks_endorsement);
     match &file.trust().authorities[..] {
         trusted if trusted.contains(&new) && needs_no_adding => Ok(change.repeat()),
         // Another key may have been added already, by whoever else holds this one. That must not stop the operator.
-        [first, ..] if *first == change.key.authority() => {
-            change.amend(|file| file.next_authority = Some(new.clone()))
+        _ if is_old_key => {
+            let endorsement = Endorsement::new(&change.key, new.clone());
+            change.amend(|file| {
+                file.next_authority = Some(new.clone());
+                file.endorsements.retain(|it| it.successor != new);
+                file.endorsements.push(endorsement.clone());
+            })
         }
         _ => bail!("the cluster trusts two keys already; run `statite cluster authority retire` first"),
     }

@@ -183,11 +183,13 @@ impl<'a> Change<'a> {
 
     /// The operator's own file, with the authorities in force.
     pub fn own(&self) -> ClusterFile {
-        let ClusterFile { authority, next_authority, rival_authorities, revoked, .. } = self.current();
+        let ClusterFile { authority, next_authority, rival_authorities, endorsements, revoked, .. } =
+            self.current();
         let mut own = ClusterFile {
             authority,
             next_authority,
             rival_authorities,
+            endorsements,
             ..ClusterFile::clone(&self.local.file)
         };
         own.revoked.authorities = revoked.authorities;

@@ -8,10 +8,10 @@ use toml::Value;
 /// A longer string, such as a catalogue of element sets, is shown as a line count and a hash.
 const LONGEST_SHOWN: usize = 200;
 
-/// Lines that begin with `+` or `-`. Versions and local settings are left out.
+/// Lines that begin with `+` or `-`. Versions, endorsements and local settings are left out.
 pub fn differences(old: &ClusterFile, new: &ClusterFile) -> Vec<String> {
     let value = |file: &ClusterFile| {
-        let text = ClusterFile { version: 0, ..file.clone() }.shared_text();
+        let text = ClusterFile { version: 0, endorsements: Vec::new(), ..file.clone() }.shared_text();
         Value::Table(text.parse().expect("it was printed just now"))
     };
     let mut lines = Vec::new();

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use statite_cluster::gossip::{LANE, Message};
 use statite_cluster::{Cluster, ClusterFile, Signed, Stamp};
-use statite_net::{Authority, CellId, Endpoint, HostId, Invalid, Peer, ProcessId, Rejection};
+use statite_net::{Authority, CellId, Endorsement, Endpoint, HostId, Invalid, Peer, ProcessId, Rejection};
 use statite_sys::Worker;
 
 use super::Configurator;
@@ -232,15 +232,9 @@ impl Gossip {
                         .post(Mail::Offer { to: from, offer: Message::Offer(configuration.offer()).encode() })
                 });
             }
-            // A station is not waited for, as a host is.
-            (Message::Have(stamp), None) if is_station && self.stamp().may_lack(&stamp) => {
-                if self.cluster.configuration.is_retired_at(&stamp) {
-                    let (configurator, key) =
-                        (self.configurator.clone(), self.cluster.file.authority.clone());
-                    self.reported_retired = Some(key.clone());
-                    self.worker.run(move || configurator.store_reported_retirement(&key));
-                }
-                let _ = endpoint.send(from, LANE, Message::Want.encode());
+            (Message::Have(stamp), _) if is_station => self.on_station_report(from, stamp, &[], endpoint),
+            (Message::Retirement(stamp, chain), _) if is_station => {
+                self.on_station_report(from, stamp, &chain, endpoint)
             }
             (Message::Offer(offer), process) if is_station || process.is_some() => self.on_offer(from, offer),
             (Message::Challenge(asked), _) if from == Peer::Host(asked.from) => {
@@ -253,6 +247,25 @@ impl Gossip {
             }
             _ => {}
         }
+    }
+
+    /// A station is not waited for, as a host is.
+    fn on_station_report(
+        &mut self,
+        from: Peer,
+        stamp: Stamp,
+        chain: &[Endorsement],
+        endpoint: &mut Endpoint,
+    ) {
+        if !self.stamp().may_lack(&stamp) {
+            return;
+        }
+        if self.cluster.configuration.is_retired_at(&stamp, chain) {
+            let (configurator, key) = (self.configurator.clone(), self.cluster.file.authority.clone());
+            self.reported_retired = Some(key.clone());
+            self.worker.run(move || configurator.store_reported_retirement(&key));
+        }
+        let _ = endpoint.send(from, LANE, Message::Want.encode());
     }
 
     fn on_offer(&mut self, from: Peer, offer: Vec<Signed>) {
