@@ -89,6 +89,8 @@ pub(crate) struct Link {
     pub used: bool,
     /// Whether a datagram has come on it since its station made a later connection.
     pub has_outlived_replacement: bool,
+    /// When the book's address may next be tried, if the peer is a host that is elsewhere.
+    pub check_address_at: Instant,
     /// Whether it is on the endpoint's list for the next flush.
     pub dirty: bool,
     /// Until then it sends nothing unless it has a message.
@@ -135,6 +137,7 @@ impl Link {
             since: now,
             used: false,
             has_outlived_replacement: false,
+            check_address_at: now,
             dirty: false,
             quiet_until: now,
             flows: Flows::default(),

@@ -9,6 +9,7 @@ use crate::version::Versions;
 const BAD_CREDENTIAL: VarInt = VarInt::from_u32(1);
 const NO_COMMON_VERSION: VarInt = VarInt::from_u32(2);
 const REVOKED_CREDENTIAL: VarInt = VarInt::from_u32(3);
+pub(crate) const DUPLICATE_HOST: VarInt = VarInt::from_u32(4);
 /// RFC 9001, section 4.8: these codes carry TLS alerts.
 const TLS_ALERTS: std::ops::Range<u64> = 0x100..0x200;
 const CERTIFICATE_REVOKED: u64 = 0x100 + 44;
@@ -30,6 +31,10 @@ pub enum Rejection {
     PeerCredential(Invalid),
     #[error("speaks protocol version {theirs}, and this build speaks {ours}; upgrade the older of the two")]
     Version { theirs: String, ours: Versions },
+    #[error(
+        "refuses this process, because another with its credential is at the address in the cluster file"
+    )]
+    Duplicate,
 }
 
 impl Rejection {
@@ -45,6 +50,7 @@ impl Rejection {
                     REVOKED_CREDENTIAL if can_be_final => Some(Self::OwnCredentialRevoked(text)),
                     BAD_CREDENTIAL | REVOKED_CREDENTIAL => Some(Self::OwnCredential(text)),
                     NO_COMMON_VERSION => Some(Self::Version { theirs: text, ours }),
+                    DUPLICATE_HOST => Some(Self::Duplicate),
                     _ => None,
                 };
             }
@@ -75,7 +81,9 @@ impl Rejection {
             }
             Self::PeerCredential(invalid) => Some((BAD_CREDENTIAL, invalid.to_string())),
             Self::Version { ours, .. } => Some((NO_COMMON_VERSION, ours.to_string())),
-            Self::Handshake(_) | Self::OwnCredential(_) | Self::OwnCredentialRevoked(_) => None,
+            Self::Handshake(_) | Self::OwnCredential(_) | Self::OwnCredentialRevoked(_) | Self::Duplicate => {
+                None
+            }
         }
     }
 }

@@ -37,10 +37,15 @@ impl TimeProvider for FixedTime {
     }
 }
 
+/// Drawn at random by each endpoint, so that two with one credential can be told apart.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Instance(pub u64);
+
 /// What an endpoint says of itself in the handshake. It takes the place of the intermediate certificates, which TLS
 /// carries without reading them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Extras {
+    instance: Instance,
     pub endorsements: Vec<Endorsement>,
 }
 
@@ -50,31 +55,35 @@ impl Extras {
     }
 }
 
-fn chain(own: &Config) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let extras = Extras { endorsements: own.endorsements.clone() };
+fn chain(own: &Config, instance: Instance) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let extras = Extras { instance, endorsements: own.endorsements.clone() };
     Ok(vec![own.credential.certificate.der.clone(), postcard::to_stdvec(&extras)?.into()])
 }
 
-pub(crate) fn dialling(own: &Config, versions: Versions) -> Result<Arc<QuicClientConfig>, Error> {
+pub(crate) fn dialling(
+    own: &Config,
+    instance: Instance,
+    versions: Versions,
+) -> Result<Arc<QuicClientConfig>, Error> {
     let (Config { credential, trust, is_shared, .. }, roots) = (own, roots(&own.trust.authorities)?);
     let standard = WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?;
     let mut config = rustls::ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(Verifier::new(standard, trust))
-        .with_client_auth_cert(chain(own)?, credential.seed.pkcs8().into())?;
+        .with_client_auth_cert(chain(own, instance)?, credential.seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn(&[if *is_shared { version::SHARED } else { "" }]);
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config.try_into()?))
 }
 
-pub(crate) fn accepting(own: &Config) -> Result<Arc<QuicServerConfig>, Error> {
+pub(crate) fn accepting(own: &Config, instance: Instance) -> Result<Arc<QuicServerConfig>, Error> {
     let (Config { credential, trust, versions, .. }, roots) = (own, roots(&own.trust.authorities)?);
     let standard = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
     let mut config = rustls::ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(Verifier::new(standard, trust))
-        .with_single_cert(chain(own)?, credential.seed.pkcs8().into())?;
+        .with_single_cert(chain(own, instance)?, credential.seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn(&["", version::SHARED]);
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config.try_into()?))
@@ -93,8 +102,15 @@ pub(crate) fn key_matches(credential: &Credential) -> bool {
 
 /// What a finished handshake has proved the peer to hold.
 pub(crate) fn peer_certificate(connection: &Connection) -> Option<Certificate> {
-    let chain = connection.crypto_session().peer_identity()?;
-    Certificate::parse(chain.downcast_ref::<Vec<CertificateDer<'static>>>()?.first()?)
+    Certificate::parse(peer_chain(connection)?.first()?)
+}
+
+pub(crate) fn peer_instance(connection: &Connection) -> Option<Instance> {
+    Some(Extras::among(peer_chain(connection)?.get(1..)?)?.instance)
+}
+
+fn peer_chain(connection: &Connection) -> Option<Vec<CertificateDer<'static>>> {
+    Some(*connection.crypto_session().peer_identity()?.downcast().ok()?)
 }
 
 /// `None` if the two ends have no version in common.

@@ -24,9 +24,7 @@ use crate::event::{Event, Peer};
 use crate::identity::Identity;
 use crate::lanes::Malformed;
 use crate::link::{Link, Stage};
-use crate::rejection::Rejection;
-use crate::tls;
-use crate::version::Versions;
+use crate::rejection::{DUPLICATE_HOST, Rejection};
 
 const MAX_CONNECTIONS_PER_PEER: usize = 4;
 
@@ -49,6 +47,8 @@ impl PendingDials {
 pub(super) enum CloseReason {
     Lost,
     Rejected(Rejection),
+    /// The peer has a host's credential, and another process is at that host's address.
+    Duplicate,
 }
 
 impl From<Malformed> for CloseReason {
@@ -136,7 +136,7 @@ impl Endpoint {
     }
 
     /// The host's address as this socket reports it. An IPv6 socket reports an IPv4 peer by its mapped address.
-    fn address_of(&self, host: ProcessId) -> Option<SocketAddr> {
+    pub(super) fn address_of(&self, host: ProcessId) -> Option<SocketAddr> {
         match self.config.book.address(host, self.config.plane)? {
             SocketAddr::V4(it) if self.local_address().is_ipv6() => {
                 Some((it.ip().to_ipv6_mapped(), it.port()).into())
@@ -152,24 +152,7 @@ impl Endpoint {
         }
     }
 
-    /// Whoever has a host's credential can connect in its name, and it is then not dialled. So if it is connected only
-    /// from elsewhere, this makes a handshake with its address in the book, and reports any rejection.
-    ///
-    /// No version is offered, so neither end opens that connection or gives up another for it.
-    pub fn check_address(&mut self, host: ProcessId) {
-        let Some(route) = self.routes.get(&self.peer_for(host)).filter(|it| it.current().is_some()) else {
-            return;
-        };
-        let address = self.address_of(host);
-        if route.open.iter().any(|&handle| Some(self.links.get(handle).quic.remote_address()) == address) {
-            return;
-        }
-        if let Ok(tls) = tls::dialling(&self.config, Versions::NONE) {
-            self.begin_handshake(host, tls, Stage::Checking { host, is_known: false }, Instant::now());
-        }
-    }
-
-    fn begin_handshake(
+    pub(super) fn begin_handshake(
         &mut self,
         host: ProcessId,
         tls: Arc<QuicClientConfig>,
@@ -263,9 +246,12 @@ impl Endpoint {
     /// Discards a connection, and tells the owner if messages may have been lost.
     pub(super) fn end(&mut self, handle: ConnectionHandle, why: CloseReason, now: Instant) {
         let &Link { stage, used, .. } = self.links.get(handle);
-        if let CloseReason::Rejected(reason) = &why
-            && let Some((code, text)) = reason.close_frame()
-        {
+        let close_frame = match &why {
+            CloseReason::Lost => None,
+            CloseReason::Rejected(reason) => reason.close_frame(),
+            CloseReason::Duplicate => Some((DUPLICATE_HOST, String::new())),
+        };
+        if let Some((code, text)) = close_frame {
             self.links.get_mut(handle).quic.close(now, code, text.into());
         }
         self.discard(handle, now);

@@ -7,6 +7,7 @@ mod duplicates;
 mod flush;
 mod forwarding;
 mod lifecycle;
+mod listed_address;
 mod own_tokens;
 mod parcels;
 mod receive;
@@ -33,6 +34,7 @@ use self::acceptor::Acceptor;
 pub use self::duplicates::Duplicate;
 pub use self::forwarding::Forwarding;
 use self::lifecycle::PendingDials;
+use self::listed_address::Listed;
 use self::own_tokens::OwnTokens;
 use self::route::Route;
 use self::shared_clients::SharedClients;
@@ -46,6 +48,7 @@ use crate::identity::Identity;
 use crate::lanes::{Lane, MAX_MESSAGE};
 use crate::link::{Link, PathStats};
 use crate::socket::{Batch, Socket};
+use crate::tls::{self, Instance};
 use crate::waker::Waker;
 
 /// Why a message was dropped.
@@ -76,6 +79,7 @@ pub enum BindError {
 /// One UDP socket and every connection on it. No method but `wait` blocks.
 pub struct Endpoint {
     config: Config,
+    instance: Instance,
     socket: Socket,
     waker: Waker,
     quic: quinn_proto::Endpoint,
@@ -83,6 +87,7 @@ pub struct Endpoint {
     acceptor: Option<Acceptor>,
     links: Table,
     routes: FxHashMap<Peer, Route>,
+    listed: FxHashMap<ProcessId, Listed>,
     pending_dials: PendingDials,
     bound_at: Instant,
     /// When connections must next be checked against the time and the trust.
@@ -108,11 +113,11 @@ impl Endpoint {
             return Err(BindError::Mtu(config.mtu));
         }
         let Config { credential, bind: address, .. } = &config;
-        let identity = credential.identity();
+        let (identity, instance) = (credential.identity(), Instance(rand::random()));
         let unusable = |error: Box<_>| BindError::Credential { identity, reason: format!("{error}") };
         let acceptor = match identity {
             Identity::Host(_) => {
-                let tls = config.accepting_tls().map_err(unusable)?;
+                let tls = tls::accepting(&config, instance).map_err(unusable)?;
                 Some(Acceptor::new(ServerConfig::with_crypto(tls)))
             }
             _ => None,
@@ -122,6 +127,7 @@ impl Endpoint {
         let (waker, bound_at) = (Waker::new().map_err(unbound)?, Instant::now());
         config.shared.follow(waker.clone());
         Ok(Self {
+            instance,
             socket: Socket::bind(*address).map_err(unbound)?,
             waker,
             quic: quinn_proto::Endpoint::new(
@@ -130,10 +136,11 @@ impl Endpoint {
                 true,
                 None,
             ),
-            dialling: config.dialling_tls().map_err(unusable)?,
+            dialling: tls::dialling(&config, instance, config.versions).map_err(unusable)?,
             acceptor,
             links: Table::new(Instant::now()),
             routes: FxHashMap::default(),
+            listed: FxHashMap::default(),
             pending_dials: PendingDials::default(),
             bound_at,
             review_at: None,

@@ -15,6 +15,7 @@ use super::timing::{AGREEMENT_TIMEOUT, ASK_AGAIN_AFTER};
 use crate::address::Plane;
 use crate::certificate::Certificate;
 use crate::config::Config;
+use crate::identity::Identity;
 use crate::link::{Link, PeerInfo, Stage};
 use crate::rejection::Rejection;
 use crate::socket::Socket;
@@ -22,7 +23,7 @@ use crate::tls;
 use crate::trust::Invalid;
 
 #[derive(PartialEq)]
-enum Verdict {
+pub(super) enum Verdict {
     Admit,
     /// The connection stays open, but carries only control messages.
     Wait,
@@ -30,8 +31,13 @@ enum Verdict {
 
 impl Endpoint {
     pub(super) fn on_handshake(&mut self, handle: ConnectionHandle, now: Instant) -> Result<(), CloseReason> {
+        let certificate = tls::peer_certificate(&self.links.get(handle).quic).ok_or(CloseReason::Lost)?;
+        if let Identity::Host(host) = certificate.identity
+            && !self.config.trust.has_revoked(&certificate)
+        {
+            self.note_if_listed(handle, host, now);
+        }
         let link = self.links.get_mut(handle);
-        let certificate = tls::peer_certificate(&link.quic).ok_or(CloseReason::Lost)?;
         if let Stage::Checking { is_known, .. } = &mut link.stage {
             *is_known = true;
         }
@@ -82,6 +88,7 @@ impl Endpoint {
         if let Some(end) = self.expiry(&peer_info.certificate, now) {
             self.review_by(end);
         }
+        let verdict = if verdict == Verdict::Admit { self.judge_address(handle, now)? } else { verdict };
         if asks_time || renews || verdict == Verdict::Wait {
             self.review_by(now + ASK_AGAIN_AFTER);
         }
@@ -184,9 +191,9 @@ impl Endpoint {
     }
 
     fn configure_tls(&mut self, config: &Config) -> Result<(), tls::Error> {
-        let dialling = config.dialling_tls()?;
+        let dialling = tls::dialling(config, self.instance, config.versions)?;
         if let Some(acceptor) = &mut self.acceptor {
-            acceptor.set_tls(config.accepting_tls()?);
+            acceptor.set_tls(tls::accepting(config, self.instance)?);
         }
         self.dialling = dialling;
         Ok(())

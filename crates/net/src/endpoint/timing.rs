@@ -23,6 +23,8 @@ pub(super) const BACK_OFF_FOR: Duration = Duration::from_secs(10);
 /// A host that dials us within this time of our connecting to it was dialling simultaneously. One that dials
 /// later has lost the connection that we still hold.
 pub(super) const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(1);
+/// How often a host's address in the book is tried, while it is connected from elsewhere and that has not answered.
+pub(super) const RECHECK_ADDRESS_EVERY: Duration = Duration::from_secs(5);
 
 /// How often an unanswered request for the time, or an unconfirmed renewal, is repeated.
 pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);

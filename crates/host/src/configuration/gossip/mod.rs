@@ -31,12 +31,16 @@ const CHECK_TIME_EVERY: Duration = Duration::from_secs(1);
 const CALL_NEIGHBOURS_EVERY: Duration = Duration::from_secs(5);
 /// A neighbour that starts from an old disk may not know of this host. Its recoveries wait only a second for a call.
 const REMIND_NEIGHBOURS_EVERY: Duration = Duration::from_millis(250);
+/// A host that is refused as a duplicate calls its neighbours again within this time.
+const DUPLICATE_FOR: Duration = CALL_NEIGHBOURS_EVERY.saturating_mul(2);
 const STORE_TIME_EVERY: Duration = Duration::from_secs(3600);
 const NEEDS_FILE: &str = "this host's credential is from a key that its configuration lacks, so it serves nobody until a \
                           peer has sent that; if none does, give it the current cluster file and send SIGHUP";
 const NEEDS_CREDENTIAL: &str = "other hosts use a key that this one lacks, or have revoked its credential or retired its \
                                 key, so it serves nobody; give it a credential of the current key (`statite keys host`) \
                                 and the current cluster file, and send SIGHUP";
+const IS_DUPLICATE: &str = "another process has this host's credential and is at its address in the cluster file, so other \
+                            hosts refuse this one; stop it, or give it a number and a credential of its own";
 const NEEDS_CELL: &str = "this process's cell has been removed, so it keeps its sessions and serves no client; stop it, or \
                           add the cell again with `statite cluster apply`";
 
@@ -60,6 +64,7 @@ pub(crate) struct Gossip {
     credential_problem: Option<Invalid>,
     /// The key that a station has said is retired, while this host's configuration still has it.
     reported_retired: Option<Authority>,
+    refused_as_duplicate_at: Option<Instant>,
     holds_bulk: bool,
     /// What it last said that it needs.
     logged_need: Option<&'static str>,
@@ -107,6 +112,7 @@ impl Gossip {
             credential_problem: configurator.own_credential_problem(),
             reported_retired: Some(cluster.file.authority.clone())
                 .filter(|it| configurator.was_reported_retired(it)),
+            refused_as_duplicate_at: None,
             holds_bulk: true,
             logged_need: None,
             to_notify: neighbours.unwrap_or_default(),
@@ -161,6 +167,7 @@ impl Gossip {
             _ if self.lacks_own_issuer() => Some(NEEDS_FILE),
             Some(Invalid::Retired | Invalid::Revoked) => Some(NEEDS_CREDENTIAL),
             _ if self.admission.is_shut_out() => Some(NEEDS_CREDENTIAL),
+            _ if self.refused_as_duplicate_at.is_some_and(|at| at.elapsed() < DUPLICATE_FOR) => Some(IS_DUPLICATE),
             _ if !self.has_own_cell() => Some(NEEDS_CELL),
             _ => (!self.admits_hosts()).then_some(
                 "other hosts have a configuration that this one cannot take, so it serves nobody; give it the current \
@@ -206,6 +213,9 @@ impl Gossip {
     }
 
     pub fn on_rejected(&mut self, host: ProcessId, reason: &Rejection) {
+        if *reason == Rejection::Duplicate {
+            self.refused_as_duplicate_at = Some(Instant::now());
+        }
         // While two keys are known, one that is not trusted may be the older, which is not trusted at the start.
         let has_one_key = self.cluster.file.next_authority.is_none() && !self.lacks_own_issuer();
         let is_out_of_date = match reason {
