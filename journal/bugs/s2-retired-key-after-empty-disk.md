@@ -1,4 +1,4 @@
-Partly fixed. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. Hosts that missed both steps of the key's replacement together, and reach no other host, still accept the old key although a station is in reach. The other forms are fixed, or are beyond any design.
+Fixed. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. What remains needs a host that reaches nobody who has seen the retirement.
 
 ## How it showed
 
@@ -116,10 +116,23 @@ Serving the older key's operators only after hearing from a majority or a statio
 ## What is beyond any design
 A host cannot refuse a retired key while nobody whom it reaches has seen the retirement, and it has to serve in the same state if there was none. That is the table above. Only a time limit on the key would end it, at the price of every long partition.
 
-## Still open: hosts that missed `add` too
-A station that knows better is in reach, so this is not of that kind. `from_hosts_that_missed_the_new_key_too` shows it, and is expected to fail.
+## Hosts that missed `add` too
+Such a host knew only the old key, so it refused the station that came to tell it.
 
-Such a host knows only the old key, and the station has nothing left that lets it through the handshake. These were considered, and none was built:
-- A host that believed a handshake which it has refused could be shut out by anybody.
-- A station could keep its old credential for this call. That puts a secret in its data directory, and does nothing for a station that is new or emptied.
-- `add` could have the old key sign the new one, in a few bytes that every later cluster file and the station's handshake carry. That covers every station, and changes the cluster file, the handshake and `retire`. It is the one to try.
+**Fix.** `add` has the old key sign the new one (`net/src/endorsement.rs`), and every later cluster file keeps that in `endorsements`. A station's notice carries the chain of them, in its handshake and again beside its stamp.
+A host lets in a station whose issuer that chain leads to from a key that it trusts, and believes a stamp whose key it leads to. It takes no configuration that way, and trusts the new key for nothing else.
+A process keeps the first genuine endorsement of each key, so neither a rival version nor the holder of the old key can remove one. A file without the field is signed and read as before.
+
+| Option | Outcome |
+|---|---|
+| Believe a handshake that the host has refused | Rejected. Anybody could shut a host out |
+| A station keeps its old credential for this call | Rejected. That puts a secret in its data directory, and does nothing for a station that is new or emptied |
+| Send the signed version that added the key | Rejected. It gives the configuration to the retired key's holder, is too large for a handshake, and is in no later cluster file |
+| Believe any station whose stamp has an unknown key | Rejected. One stolen station credential could shut out every host in range, with no replacement under way |
+| An X.509 cross-certificate | Rejected. It gets the station through TLS, but does not give the new key's fingerprint, which the stamp has |
+
+**Cost.** About 1 kB in the cluster file for each replacement. A stranger's handshake can cost one more signature check for each genuine endorsement, and one for a forged one.
+
+**Left alone.** A key that an earlier release added has no endorsement until `add` is repeated, which needs the old key. A handshake carries the last 12.
+
+**Tests.** `from_hosts_that_missed_the_new_key_too` was expected to fail, and now passes. `from_hosts_that_missed_two_keys_beside_emptied_stations` needs a chain, and has it only from the cluster file.

@@ -17,15 +17,25 @@ Counting no restarted host until it has caught up was rejected [as before](../ma
 - A station says whether the host that relays its answer has taken what it offers (`StationInfo::is_spreading`). Until then a bare majority treats it as silent. This race was found by reading, and no test forces it.
 - A bare majority confirms an addition of stations, or a repeated `apply`, only once each site's first station has it. A rival has heard of one of those.
 
+## Added stations
+A rival waits only for the stations that it has heard of. So one old disk could still drop a change that a bare majority and a new station had confirmed, after an addition that was itself not confirmed, or that added a cluster's first stations.
+
+A station now counts only once its addition is confirmed (`cluster/src/quorum.rs`). A version names its new stations in signed comments, as it does former hosts, and later versions carry those until hosts have recorded the confirmation.
+By induction, a rival asks a station that has each confirmed addition. A change of the layout is then refused, and `retire` goes on to ask the stations that it has learnt of.
+Hosts used to record a confirmation before the stations had been asked, so that former hosts stopped counting too early. They now record it last.
+
+A flag on the station's own disk was rejected: an emptied station would lose it, and the stations of `keys new` would never get it.
+The rule about each site's first station stays, since an earlier release's addition names no new stations.
+
 ## What is left
-`the_stations_are_put_back_too` shows the kind, and is expected to fail. These forms are by reading:
-- Two old disks lose a change that every station missed, while all other hosts that have it are silent. Nobody who answers has seen it, so this looks exactly like a power cut with one dead host, after which commands must work.
-  Only refusing every confirmation while the stations are down would prevent it, and then dead stations could never be replaced.
-- After an addition that was reported as not confirmed, a revocation can be confirmed by the added station alone. A rival does not wait for a station that it has never heard of.
-- The same holds for a cluster's first stations, since a rival that knows of none waits for none.
+Only old disks. `the_stations_are_put_back_too` shows it, and is expected to fail: every host and station that answers has a disk from before the change, and all others that have it are silent.
+Nobody who answers has seen the change, so this looks exactly like a power cut with one dead host, after which commands must work. It takes at least two old disks:
+- A bare majority confirmed it. The host that it shares with the rival's majority, and each counting station that stored it, is on an older disk.
+- A larger majority confirmed it while every station was down. Both hosts that it shares with the rival's are on older disks. Only refusing every confirmation while the stations are down would prevent that, and then dead stations could never be replaced.
 
 ## Cost
 With one host of three down, `apply` and `revoke` exit with 1 unless a station answers. A change of the layout and `retire` are then refused while any station is silent.
+With one host of three down, a cluster's first stations are put in force, but the command exits with 1.
 
 ## Tests
 The four histories of `retirement_out_of_reach` have no station, so their set-ups now expect status 1. So do the first two of `emptied_host_in_a_majority`, and its third has stations.

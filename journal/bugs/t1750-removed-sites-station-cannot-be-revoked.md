@@ -11,4 +11,4 @@ Found by the tester of the fixes to stations and commands.
     audit/cases/run removed_sites_station_cannot_be_revoked
 
 ## Fix
-[That fix](o1607-rival-revocations-of-silent-stations.md) was undone, so O1607 is open again.
+[That fix](o1607-rival-revocations-of-silent-stations.md) was undone, and O1607 was fixed in another way.
