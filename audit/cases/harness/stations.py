@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from forwarder import FIRST_STATION
 
-from . import machine
+from . import changes, machine
 from .outcomes import demand, need, wait, wait_for
 
 if TYPE_CHECKING:
@@ -44,12 +44,15 @@ class Stations:
         for party, name in enumerate(self.names, FIRST_STATION):
             self.flags[name] = ["--bind", f"127.{self.cluster.net}.0.{party}"]
 
-    def add(self, *names: str) -> None:
-        """These must be the stations that the cluster lacks."""
+    def add(self, *names: str, is_confirmed: bool = True) -> None:
+        """These must be the stations that the cluster lacks. A bare majority cannot confirm a cluster's first."""
         self.cluster.attempt("cluster", "add-stations", "--wait", "0s")
         self.install(*names)
         self.start(*names)
-        self.cluster.operate("cluster", "add-stations")
+        if is_confirmed:
+            self.cluster.operate("cluster", "add-stations")
+        else:
+            changes.without_a_majority(self.cluster, "cluster", "add-stations")
 
     def revoke(self, name: str) -> None:
         """Whether or not it answers, or another has its records."""

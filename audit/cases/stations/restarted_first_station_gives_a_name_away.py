@@ -10,7 +10,7 @@ def add_stations_beside_a_silent_crew(restarts):
     cluster, session, client, crew = upgraded(7)
     need(len(crew) == 3, f"the crew is {crew}")
     cluster.freeze(*crew)
-    cluster.stations.add("farm/1", "farm/2")
+    cluster.stations.add("farm/1", "farm/2", is_confirmed=False)
     time.sleep(2)
     if restarts:
         cluster.stations.kill("farm/1")
