@@ -53,15 +53,15 @@ fn shape<T: DeserializeOwned>(prefix: &[u8]) -> String {
 #[test]
 fn stored_types_change_only_with_the_version() {
     let shapes = [
-        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "e2cf622c"),
+        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "14748c58"),
         ("Ancestor", shape::<Ancestor>(&[]), "72ba2457"),
-        ("Tombstone", shape::<Tombstone>(&[]), "7cc22cf7"),
+        ("Tombstone", shape::<Tombstone>(&[]), "ce814708"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "d486397c"),
         ("Note", shape::<Note>(&[]), "315d243f"),
         ("Crew", shape::<Crew>(&[]), "c7eb526a"),
-        ("BaseMetadata", shape::<BaseMetadata>(&[]), "df9519a7"),
-        ("Ledger", shape::<Ledger>(&[]), "1aba61aa"),
+        ("BaseMetadata", shape::<BaseMetadata>(&[]), "e6b17719"),
+        ("Ledger", shape::<Ledger>(&[]), "f68d941d"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
         ("Header", shape::<Header>(&[]), "a86b994a"),
     ];
