@@ -193,10 +193,8 @@ impl Attempts {
         let (may_be_running, retry_after) = match answer {
             ServiceAnswer::Broken(start) => return self.learn_from_broken(now, request, *start),
             ServiceAnswer::Failed | ServiceAnswer::Cut { .. } => (true, None),
-            // A gateway gives these when it stops waiting for the service, or loses its connection to it.
-            ServiceAnswer::Postponed { status, retry_after } => {
-                (matches!(status, 408 | 502..=504), retry_after)
-            }
+            // A gateway may give any other when it stops waiting for the service, or loses its connection to it.
+            ServiceAnswer::Postponed { status, retry_after } => (!matches!(status, 425 | 429), retry_after),
             ServiceAnswer::Conflict { status, says_running: true, retry_after, .. } => {
                 self.heard.running = Some(status);
                 // A request that was accepted may itself be the one that runs.

@@ -10,8 +10,6 @@ use ureq::http::Response;
 
 use super::trim::{CODING, UNKNOWN_LENGTH};
 
-/// These say that the request was not handled, so it is made again and the app never sees them.
-const TRY_AGAIN: [u16; 6] = [408, 425, 429, 502, 503, 504];
 /// With these a service may mean that the key's first request is still running, whatever else it says.
 const CONFLICTS: [u16; 2] = [409, 423];
 /// How services put that in words, with only the letters kept.
@@ -29,9 +27,15 @@ const RUNNING: [&str; 9] = [
 
 pub(super) fn postponement(response: &Response<Body>) -> Option<ServiceAnswer> {
     let status = response.status().as_u16();
-    TRY_AGAIN
-        .contains(&status)
-        .then(|| ServiceAnswer::Postponed { status, retry_after: retry_after(response) })
+    is_no_answer(status).then(|| ServiceAnswer::Postponed { status, retry_after: retry_after(response) })
+}
+
+/// These are not the service's word on the request, so it is made again and the app never sees them.
+///
+/// Those from 509 on are what gateways say in place of 502 to 504: a host's quota (509), a network's login page (511), a
+/// content delivery network's trouble with its origin (520 to 530), and a proxy's timeouts (598 and 599).
+fn is_no_answer(status: u16) -> bool {
+    matches!(status, 408 | 425 | 429 | 502..=504 | 509 | 511 | 520..=530 | 598 | 599)
 }
 
 /// Reads at most one byte more than an app can be given. After an error, `body` has what came before it.

@@ -60,6 +60,7 @@ fn a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running() {
     for (first, is_believed) in [
         (ServiceAnswer::Failed, false),
         (postponed(504), false),
+        (postponed(524), false),
         (postponed(429), true),
         (ServiceAnswer::Awaited(SLOW), false),
         (ServiceAnswer::Unhandled, true),
