@@ -12,7 +12,7 @@ All three are about what a caller knows of its earlier requests, so they have on
 | Repeat a 409 that has `Retry-After` | A service need not send it, and may send it with a true conflict |
 | Repeat every 409 for a fixed time | Every true conflict is late, and holds up later effects |
 | Put off the fence until the call ends | The sky sets a fence's time, and a call may take minutes |
-| Forward the old source's answer | Up to 64 KiB, reliably, from a host that is leaving. The service repeats its answer anyway |
+| Forward the old source's answer | Up to 64 KiB, reliably, from a host that is leaving. The service repeats its answer anyway. That proved untrue of most, so [it is now done too](answers-across-handovers.md) |
 | **Follow the requests** | Chosen. The others were reasoned about, not built |
 
 The fence says whether a call is running, and the old source's reports say when it has ended. Reports repeat, so a lost one needs no care. The successor then asks again and gets the stored answer.

@@ -2,17 +2,21 @@
 //!
 //! An answer may only mean that another request with its key is still running (`verdict.rs`), so this follows a session's
 //! requests across terms. A fence passes on what its sender knows, and a former source reports on its last call until
-//! that has ended: in its reports while it is in the crew, and then in its probes. See `journal/repeated-calls.md`.
+//! that has ended: in its reports while it is in the crew, and then in its probes. The source then fetches the answer
+//! from it (`kept.rs`), and does not call again. See `journal/repeated-calls.md`.
 
+mod kept;
 mod verdict;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
+use self::kept::KeptAnswers;
 use self::verdict::{Overlap, Verdict, judge};
 use crate::ledger::REJECTED_FROM;
-use crate::wire::{CallState, SlowRequests, StuckCall};
-use crate::{Call, HostId, RequestId, Seq, ServiceAnswer, Term, Time};
+use crate::wire::{CallState, KeptAnswer, SlowRequests, StuckCall};
+use crate::{Call, HostId, Rejected, RequestId, Seq, ServiceAnswer, Term, Time};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 /// For a service that cannot be reached. An attempt costs it nothing.
@@ -55,11 +59,16 @@ pub(crate) struct Attempts {
     slow: BTreeMap<(Seq, Term), Option<Ago>>,
     /// The last term at whose start earlier sources' requests were accounted for.
     term: Term,
+    /// No host has made a request in a later term than this. Only a fence can show that of an earlier term.
+    called_in: Term,
+    pub kept: KeptAnswers,
 }
 
 #[derive(Clone, Copy)]
 struct Request {
     call: (Seq, Term),
+    /// The third part of its key.
+    suffix: Option<NonZeroU64>,
     overlap: Overlap,
     /// No other is sent until this one has ended.
     blocks: bool,
@@ -93,7 +102,7 @@ impl Attempts {
     /// Unless a fence has said otherwise, an earlier source may have been calling any effect up to `last`.
     pub fn begin_term(&mut self, now: Time, term: Term, last: impl FnOnce() -> Seq) {
         if std::mem::replace(&mut self.term, term) != term {
-            self.heard = Heard::default();
+            (self.heard, self.called_in) = (Heard::default(), term);
             self.lose_track(last(), Ago(Duration::ZERO, now));
         }
     }
@@ -103,7 +112,30 @@ impl Attempts {
         let not_before = if effect <= self.effect { self.not_before } else { Time::ZERO };
         let other = self.other.map_or(Time::ZERO, |(.., until)| until);
         let is_blocked = self.open.values().any(|it| it.blocks && self.is_unanswered(it.call));
-        if self.own.is_some() || is_blocked { Time::NEVER } else { not_before.max(other) }
+        let at = not_before.max(other).max(self.kept.awaited_until(effect));
+        if self.own.is_some() || is_blocked { Time::NEVER } else { at }
+    }
+
+    /// The answer that some host has had to the effect with this key. It ends the call.
+    ///
+    /// A rejection may be a gateway's, so it counts only if the effect cannot have been called, and applied, since.
+    pub fn take_kept(
+        &mut self,
+        effect: Seq,
+        suffix: impl FnOnce() -> Option<NonZeroU64>,
+    ) -> Option<Rejected> {
+        let kept = self.kept.get(effect).filter(|it| it.is_success() || it.term == self.called_in);
+        let answer = kept.filter(|it| it.suffix == suffix())?.answer.clone();
+        if effect >= self.effect {
+            (self.began, self.not_before) = (None, Time::ZERO);
+        }
+        Some(answer)
+    }
+
+    fn keep(&mut self, request: Request, answer: &ServiceAnswer) {
+        if let Some((effect, answer)) = answer.to_effect() {
+            self.kept.keep(KeptAnswer { effect, suffix: request.suffix, term: request.call.1, answer });
+        }
     }
 
     pub fn on_call(&mut self, now: Time, term: Term, call: &Call) {
@@ -119,7 +151,10 @@ impl Attempts {
         }
         self.slow.retain(|&key, open| key.0 >= effect && (open.is_some() || key.1 != term));
         let overlap = self.overlap(now, None);
-        self.own = Some(Request { call: (effect, term), overlap, blocks: false, is_overtaken: false });
+        let suffix = if let Call::Effect { suffix, .. } = *call { suffix } else { None };
+        self.own =
+            Some(Request { call: (effect, term), suffix, overlap, blocks: false, is_overtaken: false });
+        self.called_in = term;
     }
 
     /// What the source of `term` is to be told, if anything: the call's answer, or that it has none yet.
@@ -142,6 +177,9 @@ impl Attempts {
         }
         let answer = self.learn_from(now, request, answer);
         if !self.is_unanswered(call) {
+            if judge(&answer, Overlap::Open, None) == Verdict::Final {
+                self.keep(request, &answer);
+            }
             return None;
         }
 
@@ -176,7 +214,9 @@ impl Attempts {
         }
         if let Some(answer) = self.heard.answer.take_if(|_| is_last || verdict == Verdict::Final) {
             (self.began, self.not_before) = (None, Time::ZERO);
-            return Some(if let ServiceAnswer::Conflict { answer, .. } = answer { *answer } else { answer });
+            let answer = if let ServiceAnswer::Conflict { answer, .. } = answer { *answer } else { answer };
+            self.keep(request, &answer);
+            return Some(answer);
         }
         match meanwhile {
             ServiceAnswer::Postponed { status, .. } => {
@@ -236,7 +276,7 @@ impl Attempts {
     }
 
     fn is_unanswered(&self, (effect, term): (Seq, Term)) -> bool {
-        self.began.is_some() && effect == self.effect && term >= self.term
+        self.began.is_some() && effect == self.effect && term >= self.called_in
     }
 
     /// This host's open requests for `call` that were sent after `id`, or all of them.
@@ -304,6 +344,8 @@ impl Attempts {
             running: own.or(self.other.map(|(host, effect, _)| (host, effect))),
             doubt: doubt.filter(|&(_, age)| age < LONGEST_REQUEST),
             slow: self.slow_requests(now).collect(),
+            called_in: self.called_in,
+            keepers: self.kept.keepers(now, me),
         };
         (self.term > Term(0)).then(|| state.into())
     }
@@ -311,8 +353,9 @@ impl Attempts {
     /// `state` is from the fence that ends the term `ended`.
     pub fn on_fence(&mut self, now: Time, me: HostId, ended: Term, state: &CallState) {
         if state.term == ended {
-            self.term = ended.next();
+            (self.term, self.called_in) = (ended.next(), state.called_in);
         }
+        self.kept.on_fence(now, me, &state.keepers);
         if self.own.is_none() {
             (self.effect, self.began) = (state.effect, state.age.map(|age| Ago(age, now)));
             (self.failures, self.status, self.not_before) = (state.failures, state.status, Time::ZERO);
@@ -323,6 +366,7 @@ impl Attempts {
     }
 
     pub fn on_report(&mut self, now: Time, from: HostId, state: &CallState) {
+        state.keepers.iter().filter(|it| it.host == from).for_each(|it| self.kept.hear_of(now, it));
         let running = state.running.filter(|&(host, _)| host == from);
         let is_awaited = self.other.is_some_and(|(host, ..)| host == from);
         if is_awaited || running.is_some_and(|(_, effect)| effect >= self.effect) {

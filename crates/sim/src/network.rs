@@ -107,6 +107,8 @@ impl Topic {
             | PeerBody::Release { .. } => Self::RecoveryProbes,
             PeerBody::Forwarded(_) => Self::Entries,
             PeerBody::Bookings(_)
+            | PeerBody::AskAnswer(_)
+            | PeerBody::Answer(..)
             | PeerBody::Saved
             | PeerBody::SaveLogged
             | PeerBody::HaveTombstone

@@ -1,7 +1,7 @@
 //! Hands each message from another host to the part of this host that it is for.
 
-use super::Node;
 use super::replica::Replica;
+use super::{Node, answers};
 use crate::bookings::BookingOrigin;
 use crate::member::forward;
 use crate::source::Source;
@@ -85,6 +85,8 @@ impl Node {
                 self.on_record(now, session, station, *report, Some(sender))
             }
             PeerBody::ShutOut(generation) => replica.into_iter().for_each(|it| it.shut_out(ctx, generation)),
+            PeerBody::AskAnswer(effect) => answers::on_asked(ctx, sender, effect),
+            PeerBody::Answer(asked, answer) => answers::on_reply(ctx, sender, asked, answer),
             PeerBody::SaveKept => {
                 self.recovered_replicas.entry(session).and_modify(|it| _ = it.save_kept_by.insert(sender));
             }

@@ -1,5 +1,6 @@
 //! Calls to the outside service. They go one at a time, so they arrive in order. A new source
-//! starts again at the first one without a logged answer, and the service repeats what it said.
+//! starts at the first one without a logged answer. It calls that again only if no host that it can reach has the answer, and
+//! the service then repeats what it said.
 //!
 //! Answers can wait long for their turns, and a rejection may come from a gateway, so that the service has not seen the
 //! key. A rejection is therefore noted in the log before the next call, and that effect is never called again: it would
@@ -9,9 +10,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::ledger::REJECTED_FROM;
-use crate::{
-    Action, Call, Event, Ledger, MAX_PAYLOAD, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time,
-};
+use crate::{Action, Call, Event, Ledger, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time};
 
 pub(super) struct Effects {
     /// The last effect whose answer is logged or queued to be.
@@ -33,7 +32,7 @@ pub(super) struct Effects {
 }
 
 pub(super) enum Answered {
-    Success(Event),
+    Event(Event),
     Rejection(Note),
 }
 
@@ -70,7 +69,22 @@ impl Effects {
         self.answered
     }
 
-    /// The next effect's answer, if it is a rejection that is `committed`. Take them all before issuing a call.
+    /// The next effect's answer, if that needs no call. Take them all before issuing one.
+    pub fn take_known(&mut self, ctx: &mut Context, committed: &Ledger) -> Option<Answered> {
+        if let Some(rejection) = self.take_rejection(committed) {
+            return Some(Answered::Event(rejection));
+        }
+        let number = self.answered.next();
+        if self.awaits_note || self.is_calling() || number > committed.effects.last() {
+            return None;
+        }
+        let suffix = || committed.key_forms.of(number).suffix(&committed.effect(number)?);
+        let answer = ctx.attempts().take_kept(number, suffix)?;
+        self.failures = None;
+        Some(self.take(answer))
+    }
+
+    /// The next effect's answer, if it is a rejection that is `committed`.
     pub fn take_rejection(&mut self, committed: &Ledger) -> Option<Event> {
         let effect = self.answered.next();
         let rejected = committed.rejected.get(&effect)?.clone();
@@ -124,18 +138,10 @@ impl Effects {
         self.call_at = now;
         let (first, previous) = self.failures.map_or((now, now), |(first, _, last)| (first, last));
         self.failures = answer.is_missing().then_some((first, previous, now));
-        let awaited = self.answered.next();
+        if let Some((_, answer)) = answer.to_effect().filter(|it| it.0 == self.answered.next()) {
+            return Some(self.take(answer));
+        }
         match answer {
-            ServiceAnswer::Effect { number, status, body } if number == awaited => {
-                return Some(self.take(Rejected::whole(status, body)));
-            }
-            ServiceAnswer::Substitute { number, status, body } if number == awaited => {
-                return Some(self.take(Rejected { is_unsent: true, ..Rejected::whole(status, body) }));
-            }
-            ServiceAnswer::Cut { number, status, mut body } if number == awaited => {
-                body.truncate(MAX_PAYLOAD);
-                return Some(self.take(Rejected { is_cut: true, ..Rejected::whole(status, body) }));
-            }
             ServiceAnswer::Position(Some(position)) if position.term == self.asked_in => {
                 self.position = Some(Some(position))
             }
@@ -159,6 +165,6 @@ impl Effects {
             return Answered::Rejection(Note::Rejected(effect, Box::new(answer)));
         }
         self.answered = effect;
-        Answered::Success(answer.into_event(effect))
+        Answered::Event(answer.into_event(effect))
     }
 }

@@ -29,12 +29,14 @@ impl Source {
     /// holds more than this crew is for its own host to judge. Until this source has a copy, no base of the crew's may
     /// have been read since a restart, and all of them may be rotten.
     ///
-    /// One with a request open for an unanswered effect stays too, since no other host can say when that has ended.
+    /// One with a request open for an unanswered effect stays too, since no other host can say when that has ended. So
+    /// does one whose answers have yet to be fetched.
     pub fn on_recovery_probe(&mut self, ctx: &mut Context, member: &Member, probe: &RecoveryProbe) {
         let (now, host) = (ctx.now, probe.member.host());
         probe.call.iter().for_each(|call| ctx.attempts().on_report(now, host, call));
         let open_effect = probe.call.as_ref().and_then(|call| call.open_effect(host));
-        let is_calling = open_effect > member.ledger().map(|it| it.effects.settled());
+        let is_calling = open_effect > member.ledger().map(|it| it.effects.settled())
+            || ctx.attempts().kept.are_wanted_of(host, self.last_answered());
         let crew = member.consensus.crew();
         // It may have a sound base, and be invited back.
         if probe.committed.term < crew.reformed {

@@ -1,10 +1,12 @@
 //! What hosts tell each other, and operators, about a session's calls to its service.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, Seq, Term};
+use crate::ledger::REJECTED_FROM;
+use crate::{HostId, Rejected, Seq, Term};
 
 /// What a former source knows of its last call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +25,9 @@ pub struct CallState {
     /// The answer to a request for an effect up to this one was lost, so long ago.
     pub doubt: Option<(Seq, Duration)>,
     pub slow: Vec<SlowRequests>,
+    /// No request was made in a later term, up to the end of `term`.
+    pub called_in: Term,
+    pub keepers: Vec<Keeper>,
 }
 
 impl CallState {
@@ -42,6 +47,34 @@ pub struct SlowRequests {
     pub term: Term,
     /// How long ago one was known to be open. `None` once all have ended.
     pub open: Option<Duration>,
+}
+
+/// A host that keeps answers which the log may lack.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keeper {
+    pub host: HostId,
+    /// The last effect whose answer it keeps.
+    pub last: Seq,
+    /// It counts as lost if there is no news of it for this long.
+    pub wait: Duration,
+}
+
+/// An effect's final answer, on its way to the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeptAnswer {
+    pub effect: Seq,
+    /// The third part of its key. After a recovery from old disks, another effect can have that number.
+    pub suffix: Option<NonZeroU64>,
+    /// That of the request.
+    pub term: Term,
+    /// It is a rejection only if its status says so.
+    pub answer: Rejected,
+}
+
+impl KeptAnswer {
+    pub(crate) fn is_success(&self) -> bool {
+        self.answer.status < REJECTED_FROM
+    }
 }
 
 /// An effect that has long had no final answer. Later effects wait behind it.

@@ -42,7 +42,8 @@ fn a_former_source_is_not_released_until_its_request_has_ended() {
 
     stage.hosts[0].inbox.extend(answers);
     stage.run(500);
-    assert_eq!(stage.calls[1], (3, Seq(1)));
+    assert!(stage.calls[1..].iter().all(|&(host, effect)| host == 3 && effect > Seq(1)));
+    assert_eq!(stage.ledger().unanswered_effects(), 0);
     assert!(stage.hosts[0].disk.is_retired());
 }
 

@@ -4,6 +4,7 @@
 //! did, by holding exactly the message, sync or base that matters.
 
 mod absence;
+mod answers;
 mod backlogs;
 mod batches;
 mod bursts;

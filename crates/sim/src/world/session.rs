@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use statite_protocol::{ClientId, HostId, MemberId, Position, SessionId, SessionSpec};
+use statite_protocol::{ClientId, HostId, MemberId, Position, Seq, SessionId, SessionSpec};
 
 use crate::incidents::Armed;
 use crate::oracle::Oracle;
@@ -22,6 +22,8 @@ pub(crate) struct Session {
     pub first_terminal: usize,
     pub oracle: Oracle,
     pub sink: Sink,
+    /// The last effect that any host has called, or the one before if that call was lost.
+    pub called: Seq,
     /// Set once the session has been asked to end, or is about to be.
     pub planned_end: Option<PlannedEnd>,
     /// From when the operator asks for a close, and whether by force.
@@ -60,6 +62,7 @@ impl Session {
             first_terminal,
             oracle,
             sink: Sink::default(),
+            called: Seq(0),
             planned_end: None,
             closes: None,
             unconfirmed_since: None,
