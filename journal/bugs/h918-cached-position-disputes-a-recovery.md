@@ -13,17 +13,31 @@ If that gets no position, the first stands. So a service that compares the whole
 Some caches ignore queries too, and some services know no address with one. So if that request does not bring the right term either, the host asks with a random choice of the path's letters percent-encoded.
 That is the same path to most servers, and a new one to a cache that goes by the request's bytes. An answer counts only if it has the request's term, which no stored copy can have.
 
-**Still open:** a cache that also decodes paths, or one that ignores queries in front of a service that does not decode them. No request then reaches the service. Each gets the bytes that a service which is ahead and does not raise its term would send, so the session is `disputed` unless the service says `no-store`.
-A `POST` would pass any cache, but a service could take it for an effect.
+A cache may also decode paths. So before that position stands, the host asks at `/.statite/position/SESSION/TERM`, which no earlier session or recovery has asked for. That answer too counts only if it has the request's term.
+Anything else leaves the first position standing, so a service that knows only the plain path can still object.
+
+## What no rule can tell
+One form is left: such a cache, in front of a service that knows only the plain path and does not say `no-store`. Every `GET` that the service would answer is then answered by the cache. Take two histories:
+
+1. The disks are whole. The cache holds another session's position, P.
+2. Hosts and stations were put back, and only the service knows. Its position is P, with an older term, since it need not raise that. The host's first request fetches P, and the cache stores it.
+
+Every request gets P in both, and the disks look alike. A host that serves in the first serves old disks in the second, so it refuses in both, and deletes nothing.
+
+| Tried on paper | Why not |
+|---|---|
+| Ask for a session that does not exist, and discard P if that gets it too | It shows that there is a cache, and not whose P is. It would pass the case, and serve in the second history |
+| Keep asking until the cache lets go, and lift the dispute | Each question raises the service's term. A crew that has been contradicted could so shut out the real one |
+| `POST`, which no cache answers | A service could take it for an effect |
 
 ## Cost
-Up to two more requests in such a recovery, which waits up to 5 s for each. There are 32,768 spellings, so two sessions can draw the same one.
+Up to three more requests in such a recovery, which waits up to 5 s for each. There are 32,768 spellings, so two sessions can draw the same one.
 
 ## Tests
 `audit/cases/run H918`.
 
 ## A fix that was undone
 `b20520d0` asked again, with a random query, if a position came with `Age`. A tester read that this throws away a fresh position that proves a rollback, so old disks could serve if the second request was late. That was not run, but would be worse than this bug.
-`audit/cases/run H918` has caches with and without `Age`, and rollbacks whose second request is refused or late. `behind_a_cache_that_also_decodes_paths` is expected to fail.
+`audit/cases/run H918` has caches with and without `Age`, and rollbacks whose second request is refused or late. `behind_a_cache_that_also_decodes_paths` is the form that is left, and is expected to fail.
 
 `94e9dc8c` made the requests with a query and a spelling in one call. That gave [R1620](r1620-late-spelling-loses-a-rollbacks-proof.md), and was undone too.

@@ -100,6 +100,9 @@ impl ServiceClient {
             Call::Position => self.position(self.session, term, position_paths::PLAIN),
             Call::UncachedPosition => self.position(self.session, term, &position_paths::with_query()),
             Call::RespelledPosition => self.position(self.session, term, &position_paths::respelled()),
+            Call::NamedPosition => {
+                self.position(self.session, term, &position_paths::named(self.session, term))
+            }
         };
         // The service's authority may have been unreadable, or not yet installed.
         if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {

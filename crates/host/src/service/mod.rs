@@ -124,10 +124,8 @@ impl ServiceCallers {
             caller.telemetry.metrics.calls.inc();
             let outcome = match (caller.service(&bundle), &call) {
                 (Ok(Some(service)), _) => caller.attempt(service, id, term, call, not_after, report.clone()),
-                (Ok(None), Call::Position | Call::UncachedPosition | Call::RespelledPosition) => {
-                    return report(ServiceAnswer::Position(None));
-                }
                 (Ok(None), Call::Effect { .. }) => Err("the manifest grants no service".into()),
+                (Ok(None), _) => return report(ServiceAnswer::Position(None)),
                 (Err(why), _) => Err(why),
             };
             if let Err(why) = outcome {

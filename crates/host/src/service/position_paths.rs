@@ -1,5 +1,7 @@
 //! Where a service is asked for its position. A cache that ignores `Cache-Control` must pass on a path that is new to it.
 
+use statite_protocol::{SessionId, Term};
+
 pub(super) const PLAIN: &str = "/.statite/position";
 
 pub(super) fn with_query() -> String {
@@ -13,4 +15,8 @@ pub(super) fn respelled() -> String {
         false => char::from(byte).into(),
     };
     PLAIN.bytes().map(spell).collect()
+}
+
+pub(super) fn named(session: SessionId, term: Term) -> String {
+    format!("{PLAIN}/{session}/{}", term.0)
 }

@@ -27,8 +27,8 @@ pub(super) struct Effects {
     asked_in: Term,
     /// A position with another term, which may be a cache's. It stands unless a further request gets a position.
     doubted: Option<ServicePosition>,
-    /// The request with a query has not ended that doubt.
-    has_tried_query: bool,
+    /// How it is asked for next.
+    question: Call,
 }
 
 pub(super) enum Answered {
@@ -46,7 +46,7 @@ impl Effects {
             position: None,
             asked_in: Term(0),
             doubted: None,
-            has_tried_query: false,
+            question: Call::Position,
         }
     }
 
@@ -108,12 +108,7 @@ impl Effects {
     pub fn ask_position(&mut self, ctx: &mut Context, term: Term, lease: Time) {
         if self.position.is_none() && self.is_due(ctx, Seq(0)) {
             self.asked_in = term;
-            let call = match self.doubted {
-                None => Call::Position,
-                Some(_) if self.has_tried_query => Call::RespelledPosition,
-                Some(_) => Call::UncachedPosition,
-            };
-            self.call(ctx, term, lease, call);
+            self.call(ctx, term, lease, self.question.clone());
         }
     }
 
@@ -141,20 +136,34 @@ impl Effects {
         if let Some((_, answer)) = answer.to_effect().filter(|it| it.0 == self.answered.next()) {
             return Some(self.take(answer));
         }
-        match answer {
-            ServiceAnswer::Position(Some(position)) if position.term == self.asked_in => {
-                self.position = Some(Some(position))
-            }
-            ServiceAnswer::Position(None) if self.doubted.is_none() => self.position = Some(None),
-            ServiceAnswer::Position(position) if !self.has_tried_query => {
-                self.has_tried_query = self.doubted.is_some();
-                self.doubted = position.or(self.doubted);
-            }
-            // Some caches undo a spelling, so the answer to that counts only if it has this term.
-            _ if self.doubts_position() => self.position = Some(self.doubted),
-            _ => {}
+        if self.position.is_none() {
+            self.on_position(if let ServiceAnswer::Position(position) = answer {
+                Some(position)
+            } else {
+                None
+            });
         }
         None
+    }
+
+    /// `answer` is `None` if the request has had none. No position is given up, except for another.
+    fn on_position(&mut self, answer: Option<Option<ServicePosition>>) {
+        match (&self.question, answer) {
+            (_, Some(Some(position))) if position.term == self.asked_in => {
+                self.position = Some(Some(position))
+            }
+            (Call::Position, None) => {}
+            (Call::Position, Some(None)) => self.position = Some(None),
+            (Call::Position, Some(position)) => {
+                (self.question, self.doubted) = (Call::UncachedPosition, position)
+            }
+            (Call::UncachedPosition, Some(position)) => {
+                (self.question, self.doubted) = (Call::RespelledPosition, position.or(self.doubted))
+            }
+            // Some caches undo a spelling, so from here on an answer counts only if it has this term.
+            (Call::NamedPosition, _) => self.position = Some(self.doubted),
+            _ => self.question = Call::NamedPosition,
+        }
     }
 
     /// The answer is a rejection only if its status says so.
