@@ -1,9 +1,9 @@
 """A source with one flipped bit makes an effect of the damaged word. The service applies it, and the session stops before the
-app has the answer. Replay gives that effect other bytes, and so another key. `restore --accept-divergence` must not have the
+app has the answer. Replay gives that effect other bytes. `restore --accept-divergence` must not have the
 service apply it twice."""
 
 from dead_hosts_objection_stands import flip_a_bit, with_failing_memory
-from harness import Service, apps, case, demand, expected_to_fail, wait_for
+from harness import Service, apps, case, demand, wait_for
 
 APP = f"""(module {apps.IMPORTS} (import "statite_v1" "effect" (func $effect (param i32 i32 i32 i32) (result i64))) (memory 37)
  (data (i32.const 64) "/x")
@@ -53,7 +53,6 @@ def with_a_damaged_body():
 
 
 @case("O1712", seconds=35)
-@expected_to_fail("one effect was applied twice")
 def once_the_doubt_is_accepted():
     restore(True, "--accept-doubtful-effects")
 

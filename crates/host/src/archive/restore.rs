@@ -21,9 +21,10 @@ pub struct SavedState {
     /// How many of the unanswered effects may never have been committed. The original may have made others under their
     /// keys, and the service would give the answers to those.
     pub doubtful_effects: u64,
-    /// How many of the effects that it calls were made after the replay began to differ. A key has a digest of its effect,
-    /// and the log lacks the source's bytes, so the service may have applied each under another key.
+    /// How many of the effects that it calls were made after the replay began to differ, and may not have the source's bytes.
     pub diverged_effects: u64,
+    /// How many of those the log has no key for, so that the service may have applied each under another.
+    pub rekeyed_effects: u64,
     /// The entry that even a trusted replay could not run. The state ends before it.
     pub stopped_by: Option<Divergence>,
     bundle: Bytes,
@@ -75,7 +76,11 @@ impl Archive {
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
         let doubtful_effects = ledger.effects.last().beyond(committed_effects.max(ledger.last_answer_told()));
         let may_differ = |effect: &Seq| agreed_effects.is_some_and(|agreed| *effect > agreed);
-        let diverged_effects = base_metadata.ledger.effects_to_call().filter(may_differ).count() as u64;
+        let count = |is_counted: fn(Option<bool>) -> bool| {
+            let doubted = base_metadata.ledger.effects_to_call().filter(may_differ);
+            doubted.filter(|&effect| is_counted(base_metadata.ledger.has_logged_bytes(effect))).count() as u64
+        };
+        let (diverged_effects, rekeyed_effects) = (count(|it| it != Some(true)), count(|it| it.is_none()));
         statite_membrane::admit(machine.app.program().bundle()).map_err(app_error)?;
         let bundle = machine.app.program().bundle().bytes().clone();
         let image = machine.app.into_image().map_err(app_error)?;
@@ -87,6 +92,7 @@ impl Archive {
             ledger,
             doubtful_effects,
             diverged_effects,
+            rekeyed_effects,
             stopped_by,
             bundle,
             base_metadata,

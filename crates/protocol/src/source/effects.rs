@@ -78,8 +78,7 @@ impl Effects {
         if self.awaits_note || self.is_calling() || number > committed.effects.last() {
             return None;
         }
-        let suffix = || committed.key_forms.of(number).suffix(&committed.effect(number)?);
-        let answer = ctx.attempts().take_kept(number, suffix)?;
+        let answer = ctx.attempts().take_kept(number, || committed.key_suffix(number))?;
         self.failures = None;
         Some(self.take(answer))
     }
@@ -100,7 +99,7 @@ impl Effects {
             && self.is_due(ctx, number)
             && let Some(effect) = committed.effect(number)
         {
-            let suffix = committed.key_forms.of(number).suffix(&effect);
+            let suffix = committed.key_suffix(number);
             self.call(ctx, term, lease, Call::Effect { number, suffix, effect });
         }
     }

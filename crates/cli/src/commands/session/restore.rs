@@ -119,7 +119,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         state.diverged_effects == 0 || args.accept_doubtful_effects,
         "nothing was restored. {} Restore a save whose replay agrees with the log; or compare with the service's \
          records, and give --accept-doubtful-effects",
-        other_keys(&state)
+        other_bytes(&state)
     );
     ensure!(
         state.doubtful_effects == 0 || args.accept_doubtful_effects,
@@ -211,12 +211,24 @@ fn replay(args: &Args) -> Result<SavedState> {
     Ok(state)
 }
 
-fn other_keys(state: &SavedState) -> String {
-    format!(
-        "The replay made {} after it had diverged. Each may have other bytes than the original's, and so another key, \
-         and the service may then apply both.",
-        count(state.diverged_effects, "unanswered effect")
-    )
+fn other_bytes(state: &SavedState) -> String {
+    let made =
+        |effects| format!("The replay made {} after it had diverged", count(effects, "unanswered effect"));
+    let changed = Some(state.diverged_effects - state.rekeyed_effects).filter(|&it| it > 0).map(|effects| {
+        format!(
+            "{}, with other bytes than the original's. Each keeps the original's key, so a service that has applied \
+             the original's bytes skips these.",
+            made(effects)
+        )
+    });
+    let rekeyed = (state.rekeyed_effects > 0).then(|| {
+        format!(
+            "{}, for which the log has no key. Each may have other bytes than the original's, and so another key, \
+             and the service may then apply both.",
+            made(state.rekeyed_effects)
+        )
+    });
+    Vec::from_iter(changed.into_iter().chain(rekeyed)).join(" ")
 }
 
 /// Until an earlier attempt that was cut short has settled, nobody can tell that it runs nothing.
@@ -367,7 +379,11 @@ fn explain(state: &SavedState, shortfall: &Shortfall, repeated: u64) -> String {
     lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));
     lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
     if repeated > 0 && state.diverged_effects > 0 {
-        lines.push(format!("It sends {} again. {}", count(repeated, "unanswered effect"), other_keys(state)));
+        lines.push(format!(
+            "It sends {} again. {}",
+            count(repeated, "unanswered effect"),
+            other_bytes(state)
+        ));
     } else if repeated > 0 {
         lines.push(format!(
             "It sends {} again, under the original's keys.",
