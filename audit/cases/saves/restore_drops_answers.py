@@ -3,8 +3,6 @@
 The session is closed first, and saved in the 10 s for which it stays, since that order loses no input.
 """
 
-import time
-
 from harness import Cluster, Service, apps, case, demand, need, say, wait_for
 
 
@@ -15,9 +13,8 @@ def that_came_during_a_close():
     session, client = cluster.serve("turbine", apps.probe(service.url))
     service.available = False
     client.must_be_served(*[b"E"] * 3)
-    close = cluster.operate_in_background("session", "close", "turbine")
-    wait_for(lambda: cluster.state(session) != "serving", "the close to begin")
-    time.sleep(1)
+    close = cluster.operate_in_background("session", "close", session, "--wait", "60s")
+    wait_for(lambda: client.ending, "the turns to stop")
     service.available = True
     need(close.wait() == 0, f"the close failed: {cluster.log('operator')}")
     cluster.operate("session", "save", "turbine", "--out", saved)

@@ -398,6 +398,15 @@ impl Attempts {
         }
     }
 
+    /// Whether this effect has been called in vain, and no request for it is open, or none has ended in all the time
+    /// that one may take.
+    pub fn is_failing(&self, now: Time, effect: Seq) -> bool {
+        let Some(began) = self.began.filter(|_| effect == self.effect) else { return false };
+        let is_on_its_way = self.kept.get(effect).is_some() || now < self.kept.awaited_until(effect);
+        let is_awaited = self.failures == 0 || self.overlap(now, None) == Overlap::Open || is_on_its_way;
+        !is_awaited || began.age(now) >= LONGEST_REQUEST
+    }
+
     pub fn stuck(&self, now: Time) -> Option<StuckCall> {
         let age = self.began?.age(now);
         let (effect, status, retry_in) = (self.effect, self.status, self.not_before.since(now));

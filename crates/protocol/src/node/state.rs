@@ -48,6 +48,7 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             let clients = ledger.clients.iter().map(|(client, _)| client).take(CLIENTS_NAMED).collect();
             State::Unconfirmed { clients, awaits_service: source.is_some_and(Source::awaits_service) }
         }
+        _ if ledger.is_finishing() => State::Finishing,
         (Closure::Open, Some(suspension)) => State::Suspended {
             position: suspension.position,
             event: suspension.failure.event.to_string(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::collectors::Collectors;
 use super::confirmation::Confirmation;
+use super::finishing::{Activity, Finish};
 use super::rivals::Rivals;
 use crate::context::Context;
 use crate::ledger::EVERY_RECOVERY;
@@ -27,6 +28,7 @@ pub(super) struct LifeCycle {
     /// The suspension is one that ends by itself, and when it does, once this source has begun to wait.
     awaits_memory: bool,
     retry_at: Option<Time>,
+    finish: Finish,
     closure: Closure,
     is_final: bool,
     ownership: Ownership,
@@ -68,6 +70,7 @@ impl LifeCycle {
             suspended: ledger.suspension.is_some(),
             awaits_memory: ledger.suspension.as_ref().is_some_and(|it| it.awaits_memory),
             retry_at: None,
+            finish: Finish::of(ledger),
             closure: ledger.closure,
             is_final: ledger.is_final,
             ownership: ledger.ownership,
@@ -210,6 +213,32 @@ impl LifeCycle {
         self.is_disputed_late
     }
 
+    pub fn is_finishing(&self) -> bool {
+        self.finish != Finish::Unasked && self.closure == Closure::Open
+    }
+
+    pub fn takes_inputs(&self) -> bool {
+        self.finish == Finish::Unasked && self.closure == Closure::Open
+    }
+
+    /// Carries on with a close that is `asked` for or that the log has begun. The app is first given its answers, unless
+    /// it cannot run, or a save is to keep the effects for a restored session.
+    pub fn finish_and_close(&mut self, ctx: &mut Context, member: &Member, app: Activity, asked: Closure) {
+        if asked == Closure::Closing && self.finish == Finish::Unasked {
+            self.finish = Finish::Asked;
+        }
+        if asked == Closure::Closed || !self.is_finishing() {
+            return self.close(asked);
+        }
+        // A power cut must not cost the app its answers.
+        let is_recovering =
+            self.finish == Finish::Logged && self.confirmation.as_ref().is_some_and(|it| !it.is_disputed());
+        let can_run = (self.is_open_for_turns() || is_recovering) && !member.is_paused;
+        if !can_run || self.saving == Saving::Awaited || self.finish.poll(ctx, member, app, &mut self.notes) {
+            self.close(Closure::Closing);
+        }
+    }
+
     pub fn close(&mut self, closure: Closure) {
         if closure > self.closure {
             self.closure = closure;
@@ -258,7 +287,7 @@ impl LifeCycle {
         if let Some(confirmation) = &mut self.confirmation {
             return confirmation.waive(resume);
         }
-        if self.closure != Closure::Open {
+        if !self.takes_inputs() {
             return Err("the session is closing, and runs no more turns".into());
         }
         if std::mem::take(&mut self.suspended) {
@@ -291,7 +320,7 @@ impl LifeCycle {
         owner.check_follows(self.ownership.recorded)?;
         let awaits_operator =
             self.suspended || self.confirmation.as_ref().is_some_and(Confirmation::is_disputed);
-        let is_stopped = (awaits_operator && self.closure == Closure::Open) || self.is_closed_since();
+        let is_stopped = (awaits_operator && self.takes_inputs()) || self.is_closed_since();
         if !is_own && self.ownership.tenure == Tenure::Current && !is_stopped {
             return Err("the session is neither suspended nor closed, and can still emit".into());
         }
@@ -319,7 +348,7 @@ impl LifeCycle {
     pub fn may_upgrade(&self) -> Result<bool, &'static str> {
         match () {
             () if self.is_closed_since() => Err(CLOSED_SINCE),
-            () if self.closure != Closure::Open => Err("the session is closing, and runs no more turns"),
+            () if !self.takes_inputs() => Err("the session is closing, and runs no more turns"),
             () if self.ownership.tenure != Tenure::Current => Err("the session does not own its state"),
             () if self.confirmation.as_ref().is_some_and(Confirmation::is_disputed) => {
                 Err("the session's recovered log has been contradicted; resume it first")

@@ -127,7 +127,7 @@ impl Source {
         let Some(committed) = member.ledger() else { return false };
         match committed.saving {
             Saving::Through(_) | Saving::Awaited => true,
-            Saving::Unwanted if committed.closure != Closure::Open => true,
+            Saving::Unwanted if !committed.takes_inputs() => true,
             Saving::Never | Saving::Unwanted => self.log_saving(member, Saving::Through(Index(0))),
         }
     }

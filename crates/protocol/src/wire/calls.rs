@@ -86,3 +86,23 @@ pub struct StuckCall {
     pub status: Option<u16>,
     pub retry_in: Duration,
 }
+
+/// The effects of a closing session whose answers came too late for its app.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Untold {
+    pub first: Seq,
+    /// Before `first` if there are none, and only the app has failed.
+    pub last: Seq,
+    /// How many were rejected, and the first few of those, each with its status.
+    pub rejected: u64,
+    pub first_rejected: Vec<(Seq, u16)>,
+    /// A turn failed while the app was being given its answers.
+    pub has_app_failed: bool,
+}
+
+impl Untold {
+    /// Whether deleting the session would hide that an effect, or the app's handling of its answer, has failed.
+    pub fn has_failure(&self) -> bool {
+        self.rejected > 0 || self.has_app_failed
+    }
+}

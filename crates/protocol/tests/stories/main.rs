@@ -19,6 +19,7 @@ mod elections;
 mod endings;
 mod failures;
 mod fence;
+mod finishing;
 mod forgotten_closes;
 mod former_crews;
 mod late_reports;

@@ -55,6 +55,7 @@ pub struct History {
     pub closure: Closure,
     /// It is closing, and no turn can follow.
     pub is_final: bool,
+    is_finishing: bool,
 }
 
 impl History {
@@ -109,6 +110,13 @@ impl History {
                 || ((is_upgrade || !self.is_suspended) && self.closure == Closure::Open),
             OnlyAnOperatorDiscards,
             "{} runs a turn of a session that is suspended or closing",
+            self.end
+        );
+        ensure!(
+            !self.is_finishing
+                || !(is_upgrade || recording.turns.iter().any(|it| matches!(it.0, Event::Input { .. }))),
+            OnlyAnOperatorDiscards,
+            "{} runs an input or an upgrade of a session that is closing",
             self.end
         );
         let mut tape = &recording.tape[..];
@@ -184,6 +192,10 @@ impl History {
             Note::UpgradeFailed { bundle, .. } => {
                 ensure!(is_broken(**bundle), NoDivergence, "{} fails an upgrade that works", self.end);
                 return self.try_upgrade(**bundle, requests);
+            }
+            Note::Finishing => {
+                self.is_finishing = true;
+                requests.closed
             }
             Note::Final => {
                 self.is_final = true;

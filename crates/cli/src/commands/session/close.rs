@@ -11,11 +11,11 @@ use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State, Wanted};
 use statite_protocol::{End, HostId, Index, Saving, SessionId, StationId};
 
-use super::condition::waits_for;
+use super::condition::{waits_for, why_unsaved};
 use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
 use super::unlogged_save::UnloggedSave;
-use super::{doubtful_bases, forced_close};
+use super::{doubtful_bases, forced_close, untold};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
@@ -27,9 +27,10 @@ const MAY_STILL_CLOSE: &str = "Its source was asked to close it, so it may still
 /// End a session permanently. Pending outputs and effects are delivered, its clients are told, and its state is deleted
 #[derive(clap::Args)]
 #[command(
-    after_help = "It stops running turns at once. It is closed when the outside service has answered every effect,
-and every connected client has its outputs. A session that has been saved, and has taken inputs since, is kept until
-it is saved again. Exits with 1 if it is not closed when the wait is over. It is safe to repeat.
+    after_help = "It stops taking inputs at once. It is closed when the outside service has answered every effect,
+the app has had those answers, and every connected client has its outputs. It is kept until it is saved if it has
+taken inputs since an earlier save, or if an effect has failed and the app could not be told.
+Exits with 1 if it is not closed when the wait is over. It is safe to repeat.
 
 Examples:
   statite session close turbine-7 --save last
@@ -43,7 +44,7 @@ pub struct Args {
     // It closes without another save. There is no gain to measure. It is off because it deletes acknowledged
     // inputs that the save lacks. Use it when that save will not be restored. See
     // journal/bugs/o2-documented-restore-loses-inputs.md.
-    /// Delete it although it has taken inputs since it was last saved, or has a base from beyond its logs that no save has kept
+    /// Delete it although it has taken inputs since it was last saved, has a failed effect that its app was not told of, or has a base from beyond its logs that no save has kept
     #[arg(long)]
     discard_unsaved: bool,
     // It ends a session that cannot close by itself. There is no gain to measure. It is off because it destroys
@@ -178,6 +179,10 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         }
         _ => why_open(name, &session, closer.has_asked),
     };
+    let untold = session.status().untold.as_ref();
+    if let Some(untold) = untold.filter(|_| is_closed) {
+        text += &format!("\nIts turns had stopped, so {}", untold::describe(untold));
+    }
     if let Some((directory, is_saved)) = args.save.zip(is_saved) {
         text += &match is_saved {
             true => format!("\nAll that it acknowledged is saved in {}", directory.display()),
@@ -188,6 +193,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     let waiting = waits_for(&session).filter(|_| !is_closed);
     let json = json!({
         "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved, "silent_stations": silent,
+        "untold_answers": untold.map(untold::json),
     });
     out.print(json, &text);
     Ok(exit::verdict(is_closed && silent.is_empty()))
@@ -210,6 +216,7 @@ fn record_close_of_deleted(operator: &mut Operator, id: SessionId) -> Vec<Statio
     }
 }
 
+/// It takes no more inputs.
 fn has_stopped(session: &SessionSurvey) -> bool {
     session.source().is_some() && session.status().is_closing
 }
@@ -244,14 +251,15 @@ fn why_open(name: &str, session: &SessionSurvey, has_asked: bool) -> String {
     let next = match session.state() {
         Some(State::Unsaved) => {
             return format!(
-                "{name} has stopped, and is not closed: it has taken inputs or made effects that no save holds.\n\
-                 `statite session close {name} --save DIRECTORY` saves them, and --discard-unsaved deletes them."
+                "{name} has stopped, and is not closed: {}.\n\
+                 `statite session close {name} --save DIRECTORY` saves them, and --discard-unsaved deletes them.",
+                why_unsaved(session)
             );
         }
         Some(State::Closing { unconfirmed: true, .. }) => {
             "If nobody is left to confirm it, `session resume --accept-loss` lets it deliver what it owes"
         }
-        Some(State::Closing { .. }) => "It will close by itself then",
+        Some(State::Finishing | State::Closing { .. }) => "It will close by itself then",
         Some(State::Disputed(_)) => "It can deliver what it owes once `session resume` has settled that",
         Some(state) if state.is_unconfirmed() && has_stopped(session) => {
             "It will close by itself once its recovered log is confirmed. `session show` says what that needs"

@@ -21,9 +21,11 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
              memory is damaged. `statite session save` keeps each host's state",
             list(hosts)
         ),
-        Some(State::Unsaved) => {
-            "an operator, because it has taken inputs or made effects that no save holds".into()
-        }
+        Some(State::Unsaved) => format!("an operator, because {}", why_unsaved(session)),
+        Some(State::Finishing) => format!(
+            "the outside service to answer {}, and its app to be given the answers",
+            count(session.status().unanswered_effects, "effect")
+        ),
         Some(State::Suspended { position, event, why }) => {
             format!("an operator, because the app failed on {event}, in entry {position}: {}", printable(why))
         }
@@ -190,8 +192,13 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         State::Restoring => {
             "if that command has ended, `session resume` starts it and `session close` deletes it"
         }
-        State::Closing { .. } => "`session close --force` discards what is owed",
+        State::Finishing | State::Closing { .. } => "`session close --force` discards what is owed",
     })
+}
+
+pub fn why_unsaved(session: &SessionSurvey) -> String {
+    let failure = session.status().untold.as_ref().filter(|it| it.has_failure());
+    failure.map_or("it has taken inputs or made effects that no save holds".into(), super::untold::describe)
 }
 
 /// One line for each party that has seen something which the recovered log does not hold.

@@ -14,6 +14,7 @@ mod save;
 mod shortfall;
 mod shown_loss;
 mod unlogged_save;
+mod untold;
 mod upgrade;
 
 use std::process::ExitCode;

@@ -196,6 +196,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
                 State::Serving
                     | State::OutOfRange
                     | State::Overloaded
+                    | State::Finishing
                     | State::Closing { .. }
                     | State::Unsaved
                     | State::Closed

@@ -29,6 +29,8 @@ pub struct Tally {
     steps: u64,
     /// It takes no input until its effect has been answered.
     is_loading: bool,
+    /// Each answer makes another effect.
+    is_polling: bool,
     /// The clients and tickets of the inputs that it will finish with as the service answers.
     awaiting: VecDeque<(ClientId, u64)>,
     /// Every event that was used up, and whether its turn finished.
@@ -63,6 +65,9 @@ impl App for Tally {
         {
             emitted.push(Emission::Handling(Handling::Ended { client, ticket, failure: None }));
         }
+        if matches!(event, Event::Answer { .. }) && self.is_polling {
+            emitted.push(Emission::Effect(Effect { path: "/".into(), body: "poll".into() }));
+        }
         let Event::Input { client, payload } = event else { return Ok(()) };
         self.digest = self.digest.chain(payload);
         emitted.push(Emission::Output { to: Some(*client), payload: self.digest.to_string().into() });
@@ -95,6 +100,7 @@ impl App for Tally {
                 emitted.push(Emission::Handling(Handling::Ended { client: ClientId(1), ticket: 7, failure }))
             }
             Some(b"steps") => self.steps = str::from_utf8(&payload[6..]).unwrap().parse().unwrap(),
+            Some(b"poll") => self.is_polling = true,
             Some(b"timer") => self.has_timer = true,
             _ => {}
         }

@@ -1,0 +1,64 @@
+//! What a close owes the app: the answers to its effects. See `journal/answers-during-a-close.md`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Closure, Ledger, REJECTED_FROM};
+use crate::wire::Untold;
+use crate::{Event, Seq, Tenure};
+
+/// An operator is told of this many rejections by number.
+const REJECTIONS_NAMED: usize = 8;
+
+/// A close has begun, and the app is given its answers before its turns stop.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finishing {
+    /// The last effect from before the close.
+    pub last_effect: Seq,
+    /// The uptime when the close began, or at the last answer to such an effect.
+    pub since: Duration,
+}
+
+impl Ledger {
+    pub(crate) fn is_finishing(&self) -> bool {
+        self.finishing.is_some() && self.closure == Closure::Open
+    }
+
+    pub(crate) fn takes_inputs(&self) -> bool {
+        self.finishing.is_none() && self.closure == Closure::Open
+    }
+
+    /// The effect on whose answer the app failed while it was finishing, and that answer's status.
+    fn failed_answer(&self) -> Option<(Seq, u16)> {
+        match self.finishing.and(self.suspension.as_ref())?.failure.event {
+            Event::Answer { effect, status, .. } | Event::CutAnswer { effect, status, .. } => {
+                Some((effect, status))
+            }
+            _ => None,
+        }
+    }
+
+    /// The answers that have come and that the app will never handle, since its turns have stopped. A session that has
+    /// given up its state has none, because its successor is given them.
+    pub(crate) fn untold(&self) -> Option<Untold> {
+        if self.closure == Closure::Open || self.ownership.tenure != Tenure::Current {
+            return None;
+        }
+        let failed = self.failed_answer();
+        let first = failed.map_or(self.last_answer_told().next(), |(effect, _)| effect);
+        let last = self.rejected.keys().copied().next_back().unwrap_or_default().max(self.effects.settled());
+        let rejected = self.rejected.iter().map(|(&effect, it)| (effect, it.status));
+        let failed =
+            failed.filter(|(effect, status)| *status >= REJECTED_FROM && !self.rejected.contains_key(effect));
+        let rejected = failed.into_iter().chain(rejected);
+        let has_app_failed = self.finishing.is_some() && self.suspension.is_some();
+        (first <= last || has_app_failed).then(|| Untold {
+            first,
+            last,
+            rejected: rejected.clone().count() as u64,
+            first_rejected: rejected.take(REJECTIONS_NAMED).collect(),
+            has_app_failed,
+        })
+    }
+}

@@ -1,0 +1,62 @@
+//! The first stage of a close, in which the app is given the answers to its effects. Inputs and timers have stopped.
+//!
+//! It ends when the app awaits nothing. It is cut short if the service is down or the app keeps making effects, since
+//! clients wait to be told of the close. See `journal/answers-during-a-close.md`.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::member::Member;
+use crate::{Ledger, Note};
+
+/// For so long after the close began, or after the last answer to an effect from before it, the app is given any answer.
+/// Then only such an effect is waited for, and only while the service is working on it.
+const GRACE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Finish {
+    Unasked,
+    /// The batches that are running may yet make effects.
+    Asked,
+    Logged,
+}
+
+/// What the source's copy is doing.
+#[derive(Clone, Copy)]
+pub(super) struct Activity {
+    pub is_running: bool,
+    pub may_have_steps: bool,
+}
+
+impl Finish {
+    /// `ledger` is that of the whole log, committed or not.
+    pub fn of(ledger: &Ledger) -> Self {
+        if ledger.is_finishing() { Self::Logged } else { Self::Unasked }
+    }
+
+    /// Returns whether the session's turns are to stop now.
+    pub fn poll(&mut self, ctx: &mut Context, member: &Member, app: Activity, notes: &mut Vec<Note>) -> bool {
+        let Some(copy) = member.copy() else { return false };
+        match self {
+            Self::Unasked => false,
+            Self::Asked if app.is_running => false,
+            Self::Asked if copy.newest_ledger().unanswered_effects() == 0 => true,
+            Self::Asked => {
+                *self = Self::Logged;
+                notes.push(Note::Finishing);
+                false
+            }
+            Self::Logged => {
+                let committed = copy.released();
+                let Some(finishing) = committed.finishing else { return false };
+                let is_busy = app.is_running || app.may_have_steps || copy.unreleased_entries() > 0;
+                let (now, next) = (ctx.now, committed.effects.settled().next());
+                if committed.uptime < finishing.since + GRACE {
+                    committed.unanswered_effects() == 0 && !is_busy
+                } else {
+                    next > finishing.last_effect || ctx.attempts().is_failing(now, next)
+                }
+            }
+        }
+    }
+}
