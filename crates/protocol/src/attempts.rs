@@ -107,13 +107,17 @@ impl Attempts {
         }
     }
 
-    /// When this effect may be called. Zero stands for the position.
-    pub fn next_at(&self, effect: Seq) -> Time {
+    /// When this effect is to be called, unless its answer has come from another host by then. Zero stands for the position.
+    pub fn due_at(&self, effect: Seq) -> Time {
+        self.next_at(effect).max(self.kept.awaited_until(effect))
+    }
+
+    /// When the service and the requests that are open allow it to be called.
+    fn next_at(&self, effect: Seq) -> Time {
         let not_before = if effect <= self.effect { self.not_before } else { Time::ZERO };
         let other = self.other.map_or(Time::ZERO, |(.., until)| until);
         let is_blocked = self.open.values().any(|it| it.blocks && self.is_unanswered(it.call));
-        let at = not_before.max(other).max(self.kept.awaited_until(effect));
-        if self.own.is_some() || is_blocked { Time::NEVER } else { at }
+        if self.own.is_some() || is_blocked { Time::NEVER } else { not_before.max(other) }
     }
 
     /// The answer that some host has had to the effect with this key. It ends the call.

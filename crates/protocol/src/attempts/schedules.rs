@@ -29,6 +29,7 @@ enum Step {
     Ends(Sent, ServiceAnswer),
     PatienceEnds(Sent),
     Reported { from: usize, to: usize, state: Box<CallState> },
+    Asked { by: usize, of: usize, effect: Seq },
 }
 
 #[derive(Default)]
@@ -56,6 +57,8 @@ struct World {
     faults: f64,
     /// The share of conflicts whose body breaks off before its words.
     broken_conflicts: f64,
+    /// Otherwise no host can fetch another's answer.
+    fetches: bool,
 }
 
 fn told(number: Seq, status: u16, says_running: bool, retry_after: Option<Duration>) -> ServiceAnswer {
@@ -83,6 +86,7 @@ impl World {
             retry_after: (seed % 3 == 1).then_some(Duration::from_secs(1)),
             faults: [0.0, 0.05, 0.3, 0.6][seed as usize % 4],
             broken_conflicts: 0.0,
+            fetches: false,
         };
         world.hosts[0].attempts.begin_term(Time::ZERO, Term(1), || Seq(0));
         world
@@ -177,16 +181,34 @@ impl World {
     }
 
     fn tell(&mut self, sent: Sent, answer: ServiceAnswer) {
-        let (now, seed) = (self.now(), self.seed);
+        let now = self.now();
         let told = self.hosts[sent.host].attempts.on_answer(now, sent.term, answer);
         if let Some(ServiceAnswer::Effect { number, status, .. } | ServiceAnswer::Cut { number, status, .. }) =
             told
             && sent.term == self.term
         {
-            let (done, real) = self.work[&number];
-            assert_eq!((number, status), (self.answered.next(), real), "seed {seed}: a false answer");
-            assert!(done <= self.ms, "seed {seed}: the next effect may overtake {number}");
-            self.answered = number;
+            self.give_to_app(number, status);
+        }
+    }
+
+    fn give_to_app(&mut self, number: Seq, status: u16) {
+        let (seed, (done, real)) = (self.seed, self.work[&number]);
+        assert_eq!((number, status), (self.answered.next(), real), "seed {seed}: a false answer");
+        assert!(done <= self.ms, "seed {seed}: the next effect may overtake {number}");
+        self.answered = number;
+    }
+
+    fn fetch(&mut self) {
+        let (now, by, mut questions) = (self.now(), self.source, Vec::new());
+        let Host { attempts, current } = &mut self.hosts[by];
+        attempts.kept.fetch(now, self.answered, |host, effect| questions.push((host.0 as usize, effect)));
+        let is_calling = current.is_some_and(|it| it.term == self.term);
+        if !is_calling && let Some(answer) = attempts.take_kept(self.answered.next(), || None) {
+            self.give_to_app(self.answered.next(), answer.status);
+        }
+        for (of, effect) in questions {
+            let arrival = self.ms + self.delay();
+            self.plan(arrival, Step::Asked { by, of, effect });
         }
     }
 
@@ -223,6 +245,10 @@ impl World {
                     self.hosts[to].attempts.on_report(now, HostId(from as _), &state)
                 }
                 Step::Reported { .. } => {}
+                Step::Asked { by, of, effect } => {
+                    let answer = self.hosts[of].attempts.kept.first_from(effect).cloned();
+                    self.hosts[by].attempts.kept.on_reply(HostId(of as _), effect, answer);
+                }
             }
         }
         let from = self.random.random_range(..12usize);
@@ -236,7 +262,11 @@ impl World {
             let is_killed = self.ms < FAULTS_END_MS && self.random.random_bool(self.faults);
             self.change_source(is_killed);
         }
-        if self.hosts[self.source].attempts.next_at(self.answered.next()) <= now {
+        if self.fetches {
+            self.fetch();
+        }
+        let (attempts, next) = (&self.hosts[self.source].attempts, self.answered.next());
+        if now >= if self.fetches { attempts.due_at(next) } else { attempts.next_at(next) } {
             self.call();
         }
     }
@@ -244,17 +274,22 @@ impl World {
 
 #[test]
 fn the_app_gets_each_real_answer_in_order() {
-    run_schedules(0.0);
+    run_schedules(0.0, false);
 }
 
 #[test]
 fn the_app_gets_each_real_answer_although_conflicts_break_off() {
-    run_schedules(0.5);
+    run_schedules(0.5, false);
 }
 
-fn run_schedules(broken_conflicts: f64) {
+#[test]
+fn the_app_gets_each_real_answer_when_sources_fetch_them_from_each_other() {
+    run_schedules(0.2, true);
+}
+
+fn run_schedules(broken_conflicts: f64, fetches: bool) {
     for seed in 0..3_000 {
-        let mut world = World { broken_conflicts, ..World::new(seed) };
+        let mut world = World { broken_conflicts, fetches, ..World::new(seed) };
         let moves = world.pick(&[0.0, 0.001, 0.005, 0.02]);
         while world.answered < Seq(EFFECTS) {
             world.tick(if world.ms < FAULTS_END_MS { moves } else { 0.0 });

@@ -116,7 +116,7 @@ impl Effects {
     }
 
     fn is_due(&self, ctx: &mut Context, effect: Seq) -> bool {
-        let at = self.call_at.max(ctx.attempts().next_at(effect));
+        let at = self.call_at.max(ctx.attempts().due_at(effect));
         ctx.is_due(at)
     }
 
