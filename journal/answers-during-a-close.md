@@ -23,7 +23,9 @@ A rejection that the app never gets makes the session `unsaved`, which already m
 A missed success is only named. The service has done what was asked, and keeping the session would stop every close that outlasts an outage from ending by itself, which the manual promises.
 
 ## Found on the way
-A client whose input was dropped during a call of 25 s reported `unreachable`. It is now told that the input is held, as for an app that holds inputs.
+- A client whose input was dropped during a call of 25 s reported `unreachable`. Telling it that the input was held, as an app can hold one, cured that, and broke the promise of an answer within 2 s in 4 of 1,600 seeds.
+  Such a client is now told after 0.5 s that the session is closing. That is a `suspended`, since every client knows that outputs may follow one.
+- In one seed a newcomer's joining failed, and so kept the session. Nobody joins any more once a close has begun.
 
 ## Left alone
 - Timers do not run, so an app that answers a 500 by setting a timer to try again does not get to. It is not told that it is closing. A last turn for that would go where `Note::Finishing` is logged.

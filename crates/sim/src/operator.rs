@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Resume, Role, SessionStatus, State};
-use statite_protocol::{HostId, MemberId, Needs, SessionId, SessionSpec};
+use statite_protocol::{HostId, MemberId, Needs, Saving, SessionId, SessionSpec};
 
 use crate::incidents::Operator;
 use crate::network::SITE;
@@ -184,6 +184,10 @@ impl World {
         let session = &mut self.sessions[number];
         if let Some((_, force)) = session.closes.filter(|&(from, _)| now >= from && !status.is_closed()) {
             (session.oracle.requests.closed, session.oracle.requests.forced) = (true, force);
+            // No session here is saved and no effect is rejected, so a close keeps only an app that has failed.
+            if status.state == Some(State::Unsaved) && session.suspended_at.is_some() {
+                self.operate(*source, Request::LogSaving { session: id, saving: Saving::Unwanted })?;
+            }
             self.operate(*source, Request::Close { session: id, force })?;
         }
         let Some(resume) = status.state.as_ref().and_then(|state| self.decide(number, state)) else {

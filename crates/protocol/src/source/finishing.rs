@@ -12,6 +12,8 @@ use crate::{Ledger, Note};
 /// For so long after the close began, or after the last answer to an effect from before it, the app is given any answer.
 /// Then only such an effect is waited for, and only while the service is working on it.
 const GRACE: Duration = Duration::from_secs(5);
+/// A client whose inputs wait for this long is told why. Most closes have ended it by then.
+pub(super) const TELL_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Finish {

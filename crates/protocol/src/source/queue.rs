@@ -63,6 +63,10 @@ impl Queue {
         is_new
     }
 
+    pub fn drop_joins(&mut self) {
+        self.urgent.retain(|event| !matches!(event, Event::Joined { .. }));
+    }
+
     /// Puts back an event that was taken and not run.
     pub fn push_front(&mut self, event: Event) {
         match event {

@@ -1,6 +1,6 @@
 //! A close gives the app its answers, or says which it did not and keeps any failure (O1812).
 
-use statite_protocol::wire::{Reason, Refusal, Request, Response, State, Untold};
+use statite_protocol::wire::{CLOSING, Reason, Refusal, Request, Response, State, Untold};
 use statite_protocol::{Ending, Event, MAX_PAYLOAD, Saving, Seq};
 
 use crate::answers::{answers_run, with_an_open_call};
@@ -29,7 +29,7 @@ fn log_saving(stage: &mut Stage, saving: Saving) {
 #[test]
 fn the_app_has_its_answers_and_no_more_inputs_however_long_an_open_call_takes_and_wherever_the_session_moves()
 {
-    for (wait, moves) in [(100, false), (100, true), (25_000, false), (25_000, true)] {
+    for (wait, moves) in [(100, false), (1000, true), (25_000, false), (25_000, true)] {
         let (mut stage, pid, answer) = with_an_open_call(500);
         begin_close(&mut stage);
         stage.send(pid, "too late");
@@ -37,7 +37,8 @@ fn the_app_has_its_answers_and_no_more_inputs_however_long_an_open_call_takes_an
             stage.move_to(1);
         }
         stage.run(wait);
-        assert_eq!((stage.state(), stage.processes[pid].refusal()), (Some(State::Finishing), None));
+        assert_eq!(stage.state(), Some(State::Finishing));
+        assert_eq!(stage.processes[pid].reason(), (wait > 100).then_some(&Reason::Suspended(CLOSING.into())));
         stage.hosts[0].inbox.extend([answer]);
         assert_eq!(stage.final_refusal(pid), Refusal { reason: CLOSED, saved_through: Seq(2) });
         stage.await_state(|state| *state == State::Closed);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{FEW_DISKS, NO_DATA, PARTLY_CLOSED, Reason, Refusal, Role, State};
+use statite_protocol::wire::{CLOSING, FEW_DISKS, NO_DATA, PARTLY_CLOSED, Reason, Refusal, Role, State};
 use statite_protocol::{Crew, Ending, MemberId, Removal};
 
 use super::{ClientKind, MOST_CONNECTED, Terminal};
@@ -115,6 +115,7 @@ impl World {
             Reason::Suspended(why) if why == PARTLY_CLOSED => {
                 (requests.forced || (requests.closed && oracle.may_lose), "refusals: partly closed")
             }
+            Reason::Suspended(why) if why == CLOSING => (requests.closed, "refusals: closing"),
             Reason::Suspended(_) => (session.suspended_at.is_some(), "refusals: suspended"),
             Reason::Disputed { .. } => {
                 (oracle.may_lose || others.any(|it| it.client_kind == ClientKind::Liar), "refusals: disputed")
