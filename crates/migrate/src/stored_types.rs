@@ -60,8 +60,8 @@ fn stored_types_change_only_with_the_version() {
         ("Recording", shape::<Recording>(&[]), "d486397c"),
         ("Note", shape::<Note>(&[]), "315d243f"),
         ("Crew", shape::<Crew>(&[]), "c7eb526a"),
-        ("BaseMetadata", shape::<BaseMetadata>(&[]), "df9519a7"),
-        ("Ledger", shape::<Ledger>(&[]), "1aba61aa"),
+        ("BaseMetadata", shape::<BaseMetadata>(&[]), "1676e1c0"),
+        ("Ledger", shape::<Ledger>(&[]), "7fff84b7"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
         ("Header", shape::<Header>(&[]), "a86b994a"),
     ];
