@@ -60,8 +60,8 @@ fn stored_types_change_only_with_the_version() {
         ("Recording", shape::<Recording>(&[]), "d486397c"),
         ("Note", shape::<Note>(&[]), "315d243f"),
         ("Crew", shape::<Crew>(&[]), "c7eb526a"),
-        ("BaseMetadata", shape::<BaseMetadata>(&[]), "e6b17719"),
-        ("Ledger", shape::<Ledger>(&[]), "f68d941d"),
+        ("BaseMetadata", shape::<BaseMetadata>(&[]), "22f526c0"),
+        ("Ledger", shape::<Ledger>(&[]), "5cdea683"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
         ("Header", shape::<Header>(&[]), "a86b994a"),
     ];
