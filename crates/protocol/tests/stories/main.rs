@@ -4,6 +4,7 @@
 //! did, by holding exactly the message, sync or base that matters.
 
 mod absence;
+mod answers;
 mod backlogs;
 mod batches;
 mod bursts;
@@ -18,6 +19,7 @@ mod elections;
 mod endings;
 mod failures;
 mod fence;
+mod finishing;
 mod forgotten_closes;
 mod former_crews;
 mod late_reports;
