@@ -39,7 +39,7 @@ pub use self::bundles::AssetSource;
 pub use self::calls::*;
 pub use self::cells::Callee;
 pub use self::create::NewSession;
-pub use self::departure::Departure;
+pub use self::departure::{Departure, MarksOnHosts, OtherStations};
 pub use self::discard::Discarded;
 pub use self::feed::*;
 pub use self::forced_close::ForcedClose;

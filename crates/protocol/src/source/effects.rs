@@ -1,5 +1,6 @@
 //! Calls to the outside service. They go one at a time, so they arrive in order. A new source
-//! starts again at the first one without a logged answer, and the service repeats what it said.
+//! starts at the first one without a logged answer. It calls that again only if no host that it can reach has the answer, and
+//! the service then repeats what it said.
 //!
 //! Answers can wait long for their turns, and a rejection may come from a gateway, so that the service has not seen the
 //! key. A rejection is therefore noted in the log before the next call, and that effect is never called again: it would
@@ -9,9 +10,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::ledger::REJECTED_FROM;
-use crate::{
-    Action, Call, Event, Ledger, MAX_PAYLOAD, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time,
-};
+use crate::{Action, Call, Event, Ledger, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time};
 
 pub(super) struct Effects {
     /// The last effect whose answer is logged or queued to be.
@@ -28,12 +27,12 @@ pub(super) struct Effects {
     asked_in: Term,
     /// A position with another term, which may be a cache's. It stands unless a further request gets a position.
     doubted: Option<ServicePosition>,
-    /// The request with a query has not ended that doubt.
-    has_tried_query: bool,
+    /// How it is asked for next.
+    question: Call,
 }
 
 pub(super) enum Answered {
-    Success(Event),
+    Event(Event),
     Rejection(Note),
 }
 
@@ -47,7 +46,7 @@ impl Effects {
             position: None,
             asked_in: Term(0),
             doubted: None,
-            has_tried_query: false,
+            question: Call::Position,
         }
     }
 
@@ -70,7 +69,21 @@ impl Effects {
         self.answered
     }
 
-    /// The next effect's answer, if it is a rejection that is `committed`. Take them all before issuing a call.
+    /// The next effect's answer, if that needs no call. Take them all before issuing one.
+    pub fn take_known(&mut self, ctx: &mut Context, committed: &Ledger) -> Option<Answered> {
+        if let Some(rejection) = self.take_rejection(committed) {
+            return Some(Answered::Event(rejection));
+        }
+        let number = self.answered.next();
+        if self.awaits_note || self.is_calling() || number > committed.effects.last() {
+            return None;
+        }
+        let answer = ctx.attempts().take_kept(number, || committed.key_suffix(number))?;
+        self.failures = None;
+        Some(self.take(answer))
+    }
+
+    /// The next effect's answer, if it is a rejection that is `committed`.
     pub fn take_rejection(&mut self, committed: &Ledger) -> Option<Event> {
         let effect = self.answered.next();
         let rejected = committed.rejected.get(&effect)?.clone();
@@ -86,7 +99,7 @@ impl Effects {
             && self.is_due(ctx, number)
             && let Some(effect) = committed.effect(number)
         {
-            let suffix = committed.key_forms.of(number).suffix(&effect);
+            let suffix = committed.key_suffix(number);
             self.call(ctx, term, lease, Call::Effect { number, suffix, effect });
         }
     }
@@ -94,12 +107,7 @@ impl Effects {
     pub fn ask_position(&mut self, ctx: &mut Context, term: Term, lease: Time) {
         if self.position.is_none() && self.is_due(ctx, Seq(0)) {
             self.asked_in = term;
-            let call = match self.doubted {
-                None => Call::Position,
-                Some(_) if self.has_tried_query => Call::RespelledPosition,
-                Some(_) => Call::UncachedPosition,
-            };
-            self.call(ctx, term, lease, call);
+            self.call(ctx, term, lease, self.question.clone());
         }
     }
 
@@ -108,7 +116,7 @@ impl Effects {
     }
 
     fn is_due(&self, ctx: &mut Context, effect: Seq) -> bool {
-        let at = self.call_at.max(ctx.attempts().next_at(effect));
+        let at = self.call_at.max(ctx.attempts().due_at(effect));
         ctx.is_due(at)
     }
 
@@ -124,31 +132,37 @@ impl Effects {
         self.call_at = now;
         let (first, previous) = self.failures.map_or((now, now), |(first, _, last)| (first, last));
         self.failures = answer.is_missing().then_some((first, previous, now));
-        let awaited = self.answered.next();
-        match answer {
-            ServiceAnswer::Effect { number, status, body } if number == awaited => {
-                return Some(self.take(Rejected::whole(status, body)));
-            }
-            ServiceAnswer::Substitute { number, status, body } if number == awaited => {
-                return Some(self.take(Rejected { is_unsent: true, ..Rejected::whole(status, body) }));
-            }
-            ServiceAnswer::Cut { number, status, mut body } if number == awaited => {
-                body.truncate(MAX_PAYLOAD);
-                return Some(self.take(Rejected { is_cut: true, ..Rejected::whole(status, body) }));
-            }
-            ServiceAnswer::Position(Some(position)) if position.term == self.asked_in => {
-                self.position = Some(Some(position))
-            }
-            ServiceAnswer::Position(None) if self.doubted.is_none() => self.position = Some(None),
-            ServiceAnswer::Position(position) if !self.has_tried_query => {
-                self.has_tried_query = self.doubted.is_some();
-                self.doubted = position.or(self.doubted);
-            }
-            // Some caches undo a spelling, so the answer to that counts only if it has this term.
-            _ if self.doubts_position() => self.position = Some(self.doubted),
-            _ => {}
+        if let Some((_, answer)) = answer.to_effect().filter(|it| it.0 == self.answered.next()) {
+            return Some(self.take(answer));
+        }
+        if self.position.is_none() {
+            self.on_position(if let ServiceAnswer::Position(position) = answer {
+                Some(position)
+            } else {
+                None
+            });
         }
         None
+    }
+
+    /// `answer` is `None` if the request has had none. No position is given up, except for another.
+    fn on_position(&mut self, answer: Option<Option<ServicePosition>>) {
+        match (&self.question, answer) {
+            (_, Some(Some(position))) if position.term == self.asked_in => {
+                self.position = Some(Some(position))
+            }
+            (Call::Position, None) => {}
+            (Call::Position, Some(None)) => self.position = Some(None),
+            (Call::Position, Some(position)) => {
+                (self.question, self.doubted) = (Call::UncachedPosition, position)
+            }
+            (Call::UncachedPosition, Some(position)) => {
+                (self.question, self.doubted) = (Call::RespelledPosition, position.or(self.doubted))
+            }
+            // Some caches undo a spelling, so from here on an answer counts only if it has this term.
+            (Call::NamedPosition, _) => self.position = Some(self.doubted),
+            _ => self.question = Call::NamedPosition,
+        }
     }
 
     /// The answer is a rejection only if its status says so.
@@ -159,6 +173,6 @@ impl Effects {
             return Answered::Rejection(Note::Rejected(effect, Box::new(answer)));
         }
         self.answered = effect;
-        Answered::Success(answer.into_event(effect))
+        Answered::Event(answer.into_event(effect))
     }
 }
