@@ -1,10 +1,12 @@
 //! What operators have told this host about changes that take several steps. It is stored before they are answered.
 //! A station's word that a key is retired is kept with it.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use statite_admin::Removal;
 use statite_cluster::{Configuration, LayoutOrigin};
-use statite_net::Fingerprint;
+use statite_net::{Fingerprint, StationId};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Notices {
@@ -12,11 +14,14 @@ pub(crate) struct Notices {
     pub serial: u64,
     /// The key whose retirement has begun.
     pub retiring: Option<Fingerprint>,
-    /// A layout that is known to be confirmed, so that the hosts before it no longer count.
+    /// A layout that is known to be confirmed, so that the hosts before it no longer count, and its new stations do.
     pub confirmed: Option<LayoutOrigin>,
     removals: Vec<AnnouncedRemoval>,
     /// The key that a station has said is retired.
     pub retired: Option<Fingerprint>,
+    /// The stations that are being revoked, each with the number of a command's mark.
+    #[serde(default)]
+    pub departures: BTreeSet<(StationId, u64)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod absence;
 mod afresh;
+mod answers;
 mod backlogs;
 mod batches;
 mod bursts;
@@ -19,6 +20,7 @@ mod elections;
 mod endings;
 mod failures;
 mod fence;
+mod finishing;
 mod forgotten_closes;
 mod former_crews;
 mod jobs;
