@@ -164,3 +164,28 @@ Nobody else has checked the advisory mark on T12's `with_inputs_that_take_half_a
 ## A proxy that answers the Close frame (O937)
 `and_the_proxy_answers_the_close_frame` was expected to fail, and demanded that the command wait. Its headset promises nothing, so it now demands that the outputs outlast the command, which must name the client.
 The former demand is made of a headset that has promised to confirm.
+
+## The changes from `3b93b6a9` to version 6
+A model that had written none of them compared old and new, by reading alone. It matched every Rust test and every case by name. No case is gone, and none has become advisory or expected to fail.
+
+| Change | Verdict |
+|---|---|
+| The cases' runner | As strict. The verdicts are the same, and only a case that is expected to fail gets more tries, as before. A case that owns cores now meets less stray load, and makes the same load of its own |
+| O937's `and_the_proxy_answers_the_close_frame` | **A lesser demand, rightly.** No rule can meet the old one for a headset that promises nothing. The new one checks every output after the time at which they used to be deleted. The old one is made of a headset that promises |
+| The oracle reads `Closing { unconfirmed: true }` (R1732) | As strict. A host reports that on the same condition as `Unconfirmed` |
+| The oracle accepts the reasons "partly closed" and "closing" (R1731, O1812) | New reasons, each only after a request to close. Neither is checked against what the hosts hold, and nor is `discarded`, which is why only a story shows R1940 |
+| The oracle lets a client join again, and a live input lack a number | As strict for earlier seeds, which can do neither. Later ones have checks of their own. It also gains two: no input during a close, and no repeated call without a fault |
+| The simulator's operator discards an `unsaved` session | Only if its app has been suspended, so any other that stays `unsaved` still fails |
+| The stories' `resume`, and `owners.rs` | As strict. `Done` now means committed, so the helper asks until then, and the race's first answer is `Pending`. `suspensions.rs` has the time between |
+| `a_former_source_is_not_released_...` | Stricter. It demanded a repeated call, and now forbids that and demands every answer |
+| Two set-ups expect status 1 for a cluster's first stations | As strict. They demand that status and its words, and the cases' demands are the same |
+| O7's case waits for the client's ending, and not for 1 s | As strict. It still needs the answers to have come after the last turn |
+| O1725's case is back, and waits for every copy | As strict as before it was removed. It has lost its five tries |
+| The count of stalls (K1817) | Stricter. Each stall of the old count still counts |
+| `stored_types_change_only_with_the_version` moved to `migrate` | Stricter, by two more types. As before, its noise reaches no variant beyond the 26th |
+| `earlier_bases_have_the_same_bytes_...` is gone | Its encoding is gone. `a_client_can_have_a_row_of_each_kind` reads the old bytes |
+| Version 4's tests in `migrate`, and the test of keys' generations | As strict. They now cover version 5 too, and compare forms where they compared terms |
+| The README's list of bugs | As strict for `docs/known-issues.md`. Nothing checks that a loss is under the heading that the README repeats |
+
+The same reader compared `migrate/src/v5` with the types of `3b93b6a9`, field by field, and found no difference in their bytes. The types of entries, summaries and stations' records have gained only last variants, and old logs have the same digests.
+One default was wrong for old data: a client that an earlier release removed has no record of where its outputs ended, so it would get the same numbers again if it joined afresh.

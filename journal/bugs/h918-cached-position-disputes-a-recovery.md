@@ -41,3 +41,12 @@ Up to three more requests in such a recovery, which waits up to 5 s for each. Th
 `audit/cases/run H918` has caches with and without `Age`, and rollbacks whose second request is refused or late. `behind_a_cache_that_also_decodes_paths` is the form that is left, and is expected to fail.
 
 `94e9dc8c` made the requests with a query and a spelling in one call. That gave [R1620](r1620-late-spelling-loses-a-rollbacks-proof.md), and was undone too.
+
+## A second reading
+A model that had not written the argument looked for a rule, on paper. The argument holds for as long as the cache keeps P, and so for good with a cache that never lets go.
+A position names no session, a log cannot check a digest of more effects than it has, and any header that should bypass a cache (`Authorization`, `Cookie`) can be ignored as `Cache-Control` is.
+
+It does not hold afterwards, so **the bug stays open**. The host could repeat its first question with the same term, and lift the dispute on an answer that has that term, which only the service can have given.
+That raises the service's term no further than the first question would have without a cache. Today the session waits for an operator even once the cache has let go. Nothing is lost meanwhile.
+
+Such a cache can also hide a rollback, by giving a position that the old log has reached. The service then counts as one that keeps no position.

@@ -26,3 +26,7 @@ The stations keep their own marks too. With marks on hosts alone, no station cou
 A command without a majority may rely on a station that answers. If that station then stops, and a second operator who reaches only the other hosts revokes it with both flags, the site has none.
 The first command has exited with 1, and nobody whom the second reaches has heard of it. Only refusing every revocation of a station without a majority would prevent that. `add-stations` mends it.
 A host on an old disk can likewise lack a mark, which matters only until the revocation itself has reached it.
+
+## A second reading
+A model that had not written the argument found no rule for what is left. Whatever the first command stores is on hosts and a station that the second cannot reach, and revocations cannot be undone when the two meet.
+The first could refuse, but it cannot tell a partition from a sky that never gives a majority. It exits with 1, and the second operator has given up the records, so nothing confirmed is lost. This belongs in the fault model.

@@ -20,3 +20,5 @@ The flag is now needed only if the bytes really differ, since the service then k
 **Cost.** About 9 bytes for each effect and 4 for its entry, and one more hash of each effect on the source. A save that diverges is replayed once more.
 
 Found by the tester of the operator's tools. Test: `audit/cases/run O1712`.
+
+A model that had not written the fix judged what is left to be a limit, and no open loss. The source's keys cannot be worked out there, the restore is refused by default, and the flag's risk is stated.

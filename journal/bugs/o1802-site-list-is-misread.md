@@ -26,3 +26,7 @@ with the name after the coordinates, its second word is taken for the next colum
 ## Tests
 `audit/cases/run O1802`, and those in `sky/src/sites.rs`.
 Of 60 variants of a list, as spreadsheets and editors save it, none was misread. The 21 that were refused had a cell that is no plain number, a control character, or no name, column or row.
+
+## A second reading
+A model that had not written the fix judged what is left to be a limit. `Block 1.25 53.8 1.7` is also a correct row of a site at latitude 1.25, so refusing it refuses correct lists.
+The manual promised more than the check gives, and now says to quote such a name.

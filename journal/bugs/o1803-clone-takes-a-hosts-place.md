@@ -29,3 +29,9 @@ A peer that has never seen the listed host admits the clone for the round trip o
 
 ## Tests
 `audit/cases/run O1803`, and `net/tests/duplicates.rs` for either order of starting and for address translation.
+
+## A second reading
+A model that had not written the argument found no rule for a peer that cannot reach the listed address. It sees what it would of a host that has restarted behind address translation, during a partition in one direction.
+The disk's id does not help: a clone has either the same one, as after a restart, or a new one, as after a lost disk. This belongs in the fault model.
+
+The round trip for which a new peer admits a clone is a choice, and no such limit. That peer could wait for the check too, at the price of up to 0.6 s for each host behind address translation.

@@ -13,3 +13,7 @@ A *success* that the app has missed is named, and does not keep the session. Tha
 ## Tests
 `audit/cases/run O1812`, and the stories in `finishing.rs`. The simulator checks that no input or upgrade runs once a close has begun.
 O7's case needed answers that come after the last turn, and got them by waiting 1 s. It now waits until the client has been told of the close, and demands the same.
+
+## A second reading
+A model that had not written the fix judged a missed success to be a limit, and no loss. The service has done the work, and the close was to delete the state that the answer would have changed.
+An app that has been given a failure and only sets a timer to try again tells nobody, and the close then exits with 0. That is so of any work that an app has put off when it is closed.

@@ -136,3 +136,11 @@ A process keeps the first genuine endorsement of each key, so neither a rival ve
 **Left alone.** A key that an earlier release added has no endorsement until `add` is repeated, which needs the old key. A handshake carries the last 12.
 
 **Tests.** `from_hosts_that_missed_the_new_key_too` was expected to fail, and now passes. `from_hosts_that_missed_two_keys_beside_emptied_stations` needs a chain, and has it only from the cluster file.
+
+## A second reading
+A model that had not written the argument read it and the code, and ran nothing.
+
+**It holds for a host that reaches nobody who has seen the retirement.** That host has no message by which to tell, and a time limit on keys would stop every long partition. That form belongs in the fault model.
+
+**More than that is left.** Two hosts that missed the retirement vouch for each other. If they reach exactly one host that has it, and no station, they still serve the retired key: `Admission::is_shut_out` needs two hosts, and only stations send the notice.
+A rule can tell, since that one host could send the same stamp and endorsements, which are believed of a single station. So this form is open. No case shows it yet.

@@ -41,3 +41,13 @@ With one host of three down, a cluster's first stations are put in force, but th
 The four histories of `retirement_out_of_reach` have no station, so their set-ups now expect status 1. So do the first two of `emptied_host_in_a_majority`, and its third has stations.
 `audit/cases/run S901`. The first `apply` of `station_keeps_a_change_to_itself` would now be refused. So all three hosts take it, and two return on old disks. The demand is the same.
 `confirmed_change_is_dropped` repeats its command with the stations that it asks for, or else it would end before its demand.
+
+## A second reading
+A model that had not written the argument read it and the code, and ran nothing.
+
+**It holds for disks that are put back.** Nobody who answers differs from a cluster that had a power cut and lost one host. The confirming operator's file has the change, but a rival need not have that file.
+That form belongs in the fault model.
+
+**It does not hold for an emptied or revoked station, so that form stays open.** One station's copy confirms a change, and `stations_missing_beside` takes any listed station's answer for proof that it has nothing to pass on.
+So one old disk is enough: the shared host is put back, the one station that stored the change is emptied or revoked, the other was down at the time, and the second confirming host is silent.
+A rule can tell, since a station knows that its disk is new, and the configuration names a revoked one. It could count as silent until more than a bare majority has answered, much as an emptied host does. No case shows this form yet.

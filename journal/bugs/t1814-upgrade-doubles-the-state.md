@@ -22,3 +22,7 @@ The host does nothing new, so old logs replay as they did, and the wiping is rep
 - In Rust, copies that the app's own `import` makes and frees are not wiped.
 
 The tests are in `crates/cli/tests/authoring/imports.rs`, for `cargo xtask test-apps`. The case is `audit/cases/run T1814`.
+
+## A second reading
+A model that had not written the argument found no safe rule for older modules. An app that has freed its buffer and one that keeps it leave the same memory and make the same calls, and their next turns are not known.
+A host could recognise the code of one SDK's builds, but a wrong match would destroy state. The harm is size alone, and rebuilding ends it. So this is an upgrade step, and neither a fault nor an open bug.
