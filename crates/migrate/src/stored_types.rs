@@ -35,17 +35,29 @@ fn spec() -> Vec<u8> {
     postcard::to_stdvec(&spec).unwrap()
 }
 
-/// Hashes how far the type reads into each sample. That depends on every field and variant within it, and on no name.
+/// Hashes how far the type reads into `bytes`. That depends on every field and variant within it, and on no name.
+/// Returns whether it read a whole value.
+fn note_reach<T: DeserializeOwned>(bytes: &[u8], fingerprint: &mut blake3::Hasher) -> bool {
+    let mut reader = postcard::Deserializer::from_bytes(bytes);
+    let is_whole = T::deserialize(&mut reader).is_ok();
+    let read = bytes.len() - reader.finalize().expect("a slice has a rest").len();
+    fingerprint.update(&(2 * read as u64 + u64::from(is_whole)).to_le_bytes());
+    is_whole
+}
+
 fn shape<T: DeserializeOwned>(prefix: &[u8]) -> String {
-    let (mut fingerprint, mut wholes) = (blake3::Hasher::new(), 0);
-    for bytes in samples(prefix) {
-        let mut reader = postcard::Deserializer::from_bytes(&bytes);
-        let is_whole = T::deserialize(&mut reader).is_ok();
-        let read = bytes.len() - reader.finalize().expect("a slice has a rest").len();
-        fingerprint.update(&(2 * read as u64 + u64::from(is_whole)).to_le_bytes());
-        wholes += u32::from(is_whole);
-    }
+    let mut fingerprint = blake3::Hasher::new();
+    let wholes = samples(prefix).filter(|bytes| note_reach::<T>(bytes, &mut fingerprint)).count();
     assert!(wholes > 100, "too few samples reach the end of {}; give it a prefix", type_name::<T>());
+    fingerprint.finalize().to_hex()[..8].into()
+}
+
+/// The noise has no tag above 25, so it is tried behind each one that a note may have.
+fn shape_of_every_note() -> String {
+    let mut fingerprint = blake3::Hasher::new();
+    for tag in 0..128 {
+        samples(&[tag]).take(500).for_each(|bytes| _ = note_reach::<Note>(&bytes, &mut fingerprint));
+    }
     fingerprint.finalize().to_hex()[..8].into()
 }
 
@@ -58,7 +70,7 @@ fn stored_types_change_only_with_the_version() {
         ("Tombstone", shape::<Tombstone>(&[]), "ce814708"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "8ae27e82"),
-        ("Note", shape::<Note>(&[]), "dcd7ddb6"),
+        ("Note", shape_of_every_note(), "dcd7ddb6"),
         ("Crew", shape::<Crew>(&[]), "c7eb526a"),
         ("BaseMetadata", shape::<BaseMetadata>(&[]), "3c2ffa79"),
         ("Ledger", shape::<Ledger>(&[]), "e1e37cba"),
