@@ -20,6 +20,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Silence without stations](silence-without-stations.md) | Commands refuse where silent hosts could hide a crew, a save or a close |
 | [Majorities and lost disks](majorities-and-lost-disks.md) | An emptied host counts once it has caught up, and stations keep confirmed changes |
 | [Repeated calls](repeated-calls.md) | Hosts follow a call across terms, so that the app gets its real answer |
+| [Answers across handovers](answers-across-handovers.md) | The successor fetches the old source's answer, and does not call again |
+| [Answers during a close](answers-during-a-close.md) | The app gets its answers before a close stops its turns |
 | [An input's outcome](input-outcomes.md) | In JavaScript it is the handler's promise, and nothing is guessed |
 | [Retransmitting to clients](outputs-over-datagrams.md) | The protocol does it over datagrams, because a transport that retransmits could emit after the fence |
 | [Clients that come, go and share a token](clients.md) | One process holds a token at a time, by a claim in the log |

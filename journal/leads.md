@@ -86,3 +86,15 @@ By reading, unless it says otherwise:
 - A refused `--drop-event` advises upgrading a WASI command, which cannot be upgraded.
 - The simulator's operator cannot finish a forced close that has left no source.
 - The testers of the fixes of R1322, R1523, R1525, O1712 and O1720 had little time, and ran few of their forms. No tester has tried those of O1711, T1714, O1761 and O1762.
+
+## Since `3b93b6a9`
+By reading, unless it says otherwise:
+- Seen: the simulator's seeds 7700450, 1940103344 and 1940506948 missed limits on service, on builds from before jobs were merged. The first passes on `3b93b6a9`. None was traced.
+- The simulator's oracle accepts "closing" and "partly closed" after any matching request to close, without looking at what the hosts hold. It accepts `discarded` in the same way, which is why it missed R1940.
+- No model has the rules of the configuration (O1607, S901, S2) or of a close that keeps unconfirmed outputs (O937). Unit tests and cases check them.
+- A closed session stops keeping a headset's unconfirmed outputs if the terminal is killed. That headset is then told `discarded`.
+- An expired client must ask to join afresh, and the headset page does not.
+- In a list of sites that is separated by spaces, `Block 1.25 53.8 1.7` is still misread if the last column is empty.
+- A module that was built with an earlier SDK still leaves an import's data in its memory (T1814).
+- T1807's fix was tried only with a stand-in for Firefox, and the console's column for jobs was never seen in a browser.
+- `member/mod.rs`, `source/pipeline.rs` and `membrane/src/wasm.rs` have over 600 lines each.
