@@ -29,7 +29,22 @@ def answered_during_the_close():
     service.available = True
     wait_for(lambda: cluster.show("job")["unanswered_effects"] == 0, "the answer", every=0.2)
     cluster.operate("session", "close", "job", "--save", saved)
+    must_still_hold(cluster, service, saved)
 
+
+@case("O40")
+def unanswered_in_the_save():
+    cluster = Cluster()
+    service, saved = Service(cluster), cluster.directory / "saved"
+    _, client = cluster.serve("job", apps.from_text(HOLD, f'service = "{service.url}"'))
+    service.available = False
+    client.must_be_answered(b"E")
+    cluster.operate("session", "save", "job", "--out", saved)
+    cluster.operate("session", "close", "job", "--force")
+    must_still_hold(cluster, service, saved)
+
+
+def must_still_hold(cluster, service, saved):
     service.available = False
     cluster.operate("session", "restore", "job", "--from", saved)
     client = cluster.client("job")

@@ -70,6 +70,9 @@ impl Archive {
         if would_drop_event {
             base_metadata.inherit_suspension(&ledger);
         }
+        if let Some(agreed) = agreed_effects {
+            base_metadata.ledger.forget_successes_after(agreed);
+        }
         machine.app.leave_session(ledger.last_answer_told());
         // A recovery commits all that its log has, although the crew that wrote that log may have dropped its end.
         let committed_effects = if ledger.vouched < saved.reformed { Seq(0) } else { committed_effects };
@@ -109,6 +112,11 @@ impl SavedState {
     /// Those of them that it calls, unless another session has had them rejected since.
     pub fn effects_to_call(&self) -> Vec<Seq> {
         self.base_metadata.ledger.effects_to_call().collect()
+    }
+
+    /// How many of the others the service has carried out. The save has their answers.
+    pub fn succeeded_effects(&self) -> u64 {
+        self.base_metadata.ledger.logged_successes()
     }
 
     /// Founds a session with this state. The caller must have made sure that the original cannot emit.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Closure, Ledger, REJECTED_FROM};
 use crate::wire::Untold;
-use crate::{Event, Seq, Tenure};
+use crate::{Event, Index, Seq, Tenure};
 
 /// An operator is told of this many rejections by number.
 const REJECTIONS_NAMED: usize = 8;
@@ -37,6 +37,14 @@ impl Ledger {
             }
             _ => None,
         }
+    }
+
+    /// Whether the app has missed a failure that a save through this entry lacks, and that save is not the close's own.
+    pub(super) fn has_failure_beyond(&self, saved: Index) -> bool {
+        let suspended_at = self.finishing.and(self.suspension.as_ref()).map(|it| it.position.index);
+        !self.closes_with_save
+            && saved < self.last_rejection.max(suspended_at.unwrap_or_default())
+            && self.untold().is_some_and(|it| it.has_failure())
     }
 
     /// The answers that have come and that the app will never handle, since its turns have stopped. A session that has

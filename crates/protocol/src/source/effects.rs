@@ -5,16 +5,22 @@
 //! Answers can wait long for their turns, and a rejection may come from a gateway, so that the service has not seen the
 //! key. A rejection is therefore noted in the log before the next call, and that effect is never called again: it would
 //! be applied after later ones. The note also tells a recovery which effects the service's position may leave out.
+//!
+//! A success is logged with its turn. If the app is suspended or closing there is none, so it is noted too.
 
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::ledger::REJECTED_FROM;
-use crate::{Action, Call, Event, Ledger, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time};
+use crate::{
+    Action, Call, Event, Ledger, MAX_PAYLOAD, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time,
+};
 
 pub(super) struct Effects {
     /// The last effect whose answer is logged or queued to be.
     answered: Seq,
+    /// No success up to this effect still needs a note.
+    noted: Seq,
     /// When the next call may go. [`Time::NEVER`] while a call is in progress.
     call_at: Time,
     /// The next effect has been rejected, and the note of that is not committed yet.
@@ -40,6 +46,7 @@ impl Effects {
     pub fn after(answered: Seq) -> Self {
         Self {
             answered,
+            noted: answered,
             call_at: Time::ZERO,
             awaits_note: false,
             failures: None,
@@ -71,8 +78,8 @@ impl Effects {
 
     /// The next effect's answer, if that needs no call. Take them all before issuing one.
     pub fn take_known(&mut self, ctx: &mut Context, committed: &Ledger) -> Option<Answered> {
-        if let Some(rejection) = self.take_rejection(committed) {
-            return Some(Answered::Event(rejection));
+        if let Some(answer) = self.take_logged(committed) {
+            return Some(Answered::Event(answer));
         }
         let number = self.answered.next();
         if self.awaits_note || self.is_calling() || number > committed.effects.last() {
@@ -83,12 +90,32 @@ impl Effects {
         Some(self.take(answer))
     }
 
-    /// The next effect's answer, if it is a rejection that is `committed`.
-    pub fn take_rejection(&mut self, committed: &Ledger) -> Option<Event> {
+    /// The next effect's answer, if that is `committed`.
+    pub fn take_logged(&mut self, committed: &Ledger) -> Option<Event> {
         let effect = self.answered.next();
-        let rejected = committed.rejected.get(&effect)?.clone();
+        let answer = committed.logged_answer(effect)?.clone();
         (self.answered, self.awaits_note, self.failures) = (effect, false, None);
-        Some(rejected.into_event(effect))
+        Some(answer.into_event(effect))
+    }
+
+    /// Notes as many of the `queued` successes as fit in an entry. Returns whether that was all. No batch may be running.
+    pub fn note_successes<'a>(
+        &mut self,
+        queued: impl Iterator<Item = &'a Event>,
+        committed: &Ledger,
+        notes: &mut Vec<Note>,
+    ) -> bool {
+        let mut bytes = 0;
+        for (effect, answer) in queued.filter_map(Rejected::success_in) {
+            if effect > self.noted && committed.logged_answer(effect).is_none() {
+                if bytes > 0 && bytes + answer.body.len() > MAX_PAYLOAD {
+                    return false;
+                }
+                (bytes, self.noted) = (bytes + answer.body.len(), effect);
+                notes.push(Note::Succeeded(effect, answer.into()));
+            }
+        }
+        true
     }
 
     /// `committed` holds only effects whose entries are committed.

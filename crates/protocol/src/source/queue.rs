@@ -63,6 +63,11 @@ impl Queue {
         is_new
     }
 
+    /// The events that are not inputs.
+    pub fn urgent(&self) -> impl Iterator<Item = &Event> {
+        self.urgent.iter()
+    }
+
     pub fn drop_joins(&mut self) {
         self.urgent.retain(|event| !matches!(event, Event::Joined { .. }));
     }

@@ -1,7 +1,7 @@
 //! A close gives the app its answers, or says which it did not and keeps any failure (O1812).
 
-use statite_protocol::wire::{CLOSING, Reason, Refusal, Request, Response, State, Untold};
-use statite_protocol::{Ending, Event, MAX_PAYLOAD, Saving, Seq};
+use statite_protocol::wire::{CLOSING, Reason, Refusal, Request, Response, Resume, State, Untold};
+use statite_protocol::{BaseMetadata, Ending, Event, Input, MAX_PAYLOAD, Saving, Seq};
 
 use crate::answers::{answers_run, with_an_open_call};
 use crate::stage::{Defect, Stage};
@@ -118,4 +118,76 @@ fn a_save_does_not_wait_for_an_open_call() {
     log_saving(&mut stage, Saving::Awaited);
     stage.run(100);
     assert_eq!(stage.state(), Some(State::Unsaved));
+}
+
+fn suspended_with_an_open_call(status: u16) -> (Stage, Input) {
+    let (mut stage, pid, answer) = with_an_open_call(status);
+    stage.send_many(pid, "trap", 3);
+    stage.await_state(|state| matches!(state, State::Suspended { .. }));
+    (stage, answer)
+}
+
+/// O1981.
+#[test]
+fn a_restored_session_calls_nothing_that_a_suspended_or_closing_one_has_had_carried_out() {
+    for closes in [false, true] {
+        let (mut stage, answer) = suspended_with_an_open_call(201);
+        if closes {
+            log_saving(&mut stage, Saving::Awaited);
+            stage.close(false);
+            stage.await_state(|state| *state == State::Unsaved);
+        }
+        assert!(stage.status(0).unwrap().expects_answer);
+        stage.hosts[0].inbox.extend([answer]);
+        stage.run(1000);
+        let mut saved = BaseMetadata::default();
+        saved.ledger = stage.ledger().clone();
+        let restored = saved.into_restored().ledger;
+        assert_eq!((restored.unanswered_effects(), restored.effects_to_call().count()), (2, 0));
+    }
+}
+
+/// O1981.
+#[test]
+fn a_resumed_app_has_its_answers_with_no_second_call_although_the_power_was_cut() {
+    let (mut stage, answer) = suspended_with_an_open_call(201);
+    stage.hosts[0].inbox.extend([answer]);
+    stage.run(1000);
+    stage.cut_power();
+    stage.await_state(|state| matches!(state, State::Suspended { .. }));
+    assert_eq!(stage.resume(Resume::default()), Response::Done);
+    stage.run(1000);
+    assert_eq!((stage.calls.len(), answers_run(&mut stage)), (2, vec![(201, MAX_PAYLOAD), (200, 0)]));
+    assert_eq!(stage.ledger().logged_successes(), 0);
+}
+
+fn save(stage: &mut Stage) {
+    let through = stage.status(0).unwrap().committed;
+    log_saving(stage, Saving::Through(through));
+}
+
+/// O1982.
+#[test]
+fn a_close_keeps_a_missed_rejection_until_a_save_holds_it() {
+    let (mut stage, answer) = suspended_with_an_open_call(500);
+    save(&mut stage);
+    stage.close(false);
+    stage.await_state(|state| matches!(state, State::Closing { .. }));
+    stage.hosts[0].inbox.extend([answer]);
+    stage.run(15_000);
+    assert_eq!(stage.state(), Some(State::Unsaved));
+    save(&mut stage);
+    stage.run_until("it is deleted", |stage| stage.is_deleted());
+}
+
+/// O1982.
+#[test]
+fn a_close_keeps_a_failure_of_the_app_that_an_earlier_save_lacks() {
+    let (mut stage, _, answer) = with_an_open_call(201);
+    save(&mut stage);
+    begin_close(&mut stage);
+    let defect = Defect { on: |event| matches!(event, Event::Answer { .. }), depends_on_host: false };
+    stage.hosts.iter_mut().for_each(|host| host.defect = Some(defect));
+    stage.hosts[0].inbox.extend([answer]);
+    expect_to_be_kept(&mut stage, &[], true);
 }

@@ -426,11 +426,12 @@ impl Oracle {
 /// Whether a closing session that has lost this entry finds out all that it said again. A forced close gives up
 /// what is owed, which the session would not do again by itself.
 fn is_logged_again(entry: &Entry, is_forced: bool) -> bool {
-    use Note::{Afresh, Answered, Claimed, Confirmed, Left, Returned, Served, Vouched};
+    use Note::{Afresh, Answered, Claimed, Confirmed, Left, Returned, Served, Succeeded, Vouched};
     let is_repeated = |note: &Note| {
         let is_of_client = matches!(note, Claimed(..) | Afresh(_) | Confirmed(..) | Left(_) | Returned(_));
         let is_plain_close = matches!(note, Note::Closure(_)) && !is_forced;
-        is_of_client || is_plain_close || matches!(note, Answered(_) | Served { .. } | Vouched(_))
+        let is_of_service = matches!(note, Answered(_) | Succeeded(..));
+        is_of_client || is_plain_close || is_of_service || matches!(note, Served { .. } | Vouched(_))
     };
     entry.kind != EntryKind::Turns
         || entry.data.is_empty()

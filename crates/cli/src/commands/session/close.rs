@@ -59,7 +59,7 @@ pub struct Args {
     /// Call its unanswered effects although another session with its state may have had them rejected
     #[arg(long, conflicts_with = "force")]
     accept_doubtful_effects: bool,
-    /// How long to wait for it to close. With --save, that long again for it to stop
+    /// How long to wait for it to close. With --save, that long again for it to stop, and for calls that are open
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
 }
@@ -252,7 +252,20 @@ fn stop_and_save(
     if !closer.close(operator, session) && session.state() != Some(&State::Unsaved) {
         return Ok(None);
     }
+    await_answers(operator, session, closer.wait);
     archive.save_last(operator, session).map(Some).into_diagnostic()
+}
+
+/// A restored session calls again if the save lacks the answer. A service that is down is not waited for, since the
+/// operator may need the save in order to force the close.
+fn await_answers(operator: &mut Operator, session: &mut SessionSurvey, wait: Duration) {
+    let has_them = |it: &SessionSurvey| it.source().is_some() && !it.status().expects_answer;
+    if session.is_open() && !has_them(session) {
+        operator.within(wait, |operator| {
+            *session = operator.follow(session)?;
+            (!session.is_open() || has_them(session)).then_some(())
+        });
+    }
 }
 
 fn why_open(name: &str, session: &SessionSurvey, has_asked: bool) -> String {

@@ -181,7 +181,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "id": id.to_string(), "name": args.name, "site": site_name, "cell": cell, "crew": crew, "durable": durable,
         "restored_from": original.id().to_string(), "confirmed": state.saved.confirmed,
         "last_inputs": state.ledger.clients.last_inputs_in_state(),
-        "unanswered_effects": repeated, "rejected_effects": state.unanswered_effects() - repeated,
+        "unanswered_effects": repeated, "succeeded_effects": state.succeeded_effects(),
+        "rejected_effects": rejected_effects(&state, repeated),
         "after_the_save": missing.filter(|_| later_owners.is_empty()), "later_owners": later_owners,
         "short_of": state.saved.short_of.map(|end| end.index),
         "stopped_by": state.stopped_by.as_ref().map(|it| json!({ "entry": it.position, "how": it.why })),
@@ -370,6 +371,10 @@ fn still_runs(session: &SessionSurvey) -> String {
     format!("{name} ({id}), is {state} and can still emit. {first}")
 }
 
+fn rejected_effects(state: &SavedState, repeated: u64) -> u64 {
+    state.unanswered_effects() - state.succeeded_effects() - repeated
+}
+
 fn explain(state: &SavedState, shortfall: &Shortfall, repeated: u64) -> String {
     let saved = Progress::of(&state.ledger);
     let mut lines = vec![shortfall.of_original()];
@@ -390,8 +395,10 @@ fn explain(state: &SavedState, shortfall: &Shortfall, repeated: u64) -> String {
             count(repeated, "unanswered effect")
         ));
     }
-    if let rejected @ 1.. = state.unanswered_effects() - repeated {
-        lines.push(format!("It gives the app {}, without calling again.", count(rejected, "rejection")));
+    let known =
+        [(state.succeeded_effects(), "successful answer"), (rejected_effects(state, repeated), "rejection")];
+    for (answers, kind) in known.into_iter().filter(|&(answers, _)| answers > 0) {
+        lines.push(format!("It gives the app {}, without calling again.", count(answers, kind)));
     }
     lines.push(format!(
         "It has taken {} from {}; --json lists each one's last. Clients need new tokens, and join afresh.",

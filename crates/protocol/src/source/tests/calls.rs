@@ -28,9 +28,9 @@ fn nothing_is_called_between_a_rejection_and_the_commit_of_its_note() {
     assert_eq!(called(it, effects), Some(Seq(1)));
     let rejection = ServiceAnswer::Effect { number: Seq(1), status: 400, body: Bytes::new() };
     let Some(Answered::Rejection(note)) = effects.on_answer(ms(0), rejection) else { panic!("no rejection") };
-    assert_eq!((effects.take_rejection(&it.ledger), called(it, effects)), (None, None));
+    assert_eq!((effects.take_logged(&it.ledger), called(it, effects)), (None, None));
     it.ledger.noting(note);
-    assert!(effects.take_rejection(&it.ledger).is_some());
+    assert!(effects.take_logged(&it.ledger).is_some());
     assert_eq!(called(it, effects), Some(Seq(2)));
 }
 
