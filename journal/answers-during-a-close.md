@@ -16,7 +16,7 @@ Waiting for every answer never ends for an app that polls, and leaves clients un
 So there are two rules. For 5 s the app gets whatever comes, and those begin again at each answer to an effect from before the close, so that a follow-up call has its time. Beyond them only those earlier effects count, and only while a request is open.
 The time is logged uptime, so moves do not restart it and an outage of the hosts does not use it up. 5 s lets a polling app close within the command's usual wait of 10 s.
 
-With `--save` the stage is skipped. That close is the first half of a restore, whose downtime should not wait for a service, and the restored app gets the answers.
+With `--save` the stage is skipped. That close is the first half of a restore, and the restored app gets the answers [from the save](bugs/o1981-restore-repeats-an-answered-call.md).
 
 ## What is kept
 A rejection that the app never gets makes the session `unsaved`, which already means that a close would delete something, and already has its two ways out. So does a turn that fails in this stage, since the operator could not have known of it.

@@ -2,7 +2,7 @@
 exits with 1". Here the session was saved before the close, so that save lacks the rejection."""
 
 import ordinary_services
-from harness import Cluster, case, demand, expected_to_fail, wait_for
+from harness import Cluster, case, demand, wait_for
 from ordinary_services import reply
 
 
@@ -19,7 +19,6 @@ def close_during_an_outage(saves_first):
 
 
 @case("O1982", seconds=20)
-@expected_to_fail("the close succeeded")
 def after_a_save():
     close_during_an_outage(saves_first=True)
 

@@ -4,7 +4,7 @@ server that ignores `Idempotency-Key` must store the order once."""
 import threading
 
 import ordinary_services
-from harness import Cluster, case, demand, expected_to_fail, need, wait, wait_for
+from harness import Cluster, case, demand, need, wait, wait_for
 from ordinary_services import reply, statuses
 
 
@@ -35,7 +35,6 @@ def close_and_restore(answers_first):
 
 
 @case("O1981", cores=1)
-@expected_to_fail("the server stored [b'order', b'order', b'next']")
 def during_a_call():
     close_and_restore(answers_first=False)
 
