@@ -205,7 +205,8 @@ fn a_restored_app_is_given_the_answers_that_came_during_the_close() {
 
     service.fail_with(Some(503));
     let restored = fleet.json("session restore job --from saved");
-    let counts = ["unanswered_effects", "succeeded_effects", "rejected_effects"].map(|it| restored[it].as_u64());
+    let counts =
+        ["unanswered_effects", "succeeded_effects", "rejected_effects"].map(|it| restored[it].as_u64());
     assert_eq!(counts, [0, 3, 0].map(Some));
     let client = fleet.client("job", 0);
     eventually("the app has them", || client.ask("?").last_answer == 3);
