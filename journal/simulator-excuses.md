@@ -92,6 +92,10 @@ At `21fd6bc5`, 20 of the 100,000 seeds from 1709000000 failed. Every fifth block
 
 The 18 after the first row have not been traced, and count under [T5](bugs/t5-failing-seeds.md). Of all 20, 17 also fail before the fixes of R1322, R1525 and R1690.
 
+With [R1731](bugs/r1731-unseen-forced-close-gives-a-false-reason.md) fixed and [R1732](bugs/r1732-closing-session-is-said-to-be-recovering.md) traced to the oracle, 15,500 plain and 9,000 harsh seeds were run from 1940100000 on, at 0.09 s of a core each.
+None broke a promise of safety. 1940103344 had a refusal after one fault, and 1940506948 neither service nor a refusal within 2 s. Neither was traced.
+With O915, O1542 and R1940 fixed too, 1,650 plain and 1,500 harsh seeds from 1941000000 on all passed.
+
 ## The mutants
 In 25 files on stations, confirmation, owners, effects, divergence and lines, each condition was forced to be true and to be false, and each assignment or method call that is a statement was left out.
 An environment variable chose the mutant, so one build served for all. Each got the protocol's unit tests and stories in which it changes a value, cheapest first, for up to 6 s.
