@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     abi::Declined,
     clock::PULSE,
+    jobs::Submitted,
     limits,
     process::{Process, RESUME},
     unfinished::Unfinished,
@@ -33,6 +34,8 @@ pub(crate) struct State {
     pub cannot_close: bool,
     /// The state of a WASI command, if the app is one.
     pub process: Option<Process>,
+    #[serde(default)]
+    pub jobs: Submitted,
 }
 
 impl State {

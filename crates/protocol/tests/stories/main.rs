@@ -4,6 +4,7 @@
 //! did, by holding exactly the message, sync or base that matters.
 
 mod absence;
+mod afresh;
 mod answers;
 mod backlogs;
 mod batches;
@@ -22,9 +23,11 @@ mod fence;
 mod finishing;
 mod forgotten_closes;
 mod former_crews;
+mod jobs;
 mod late_reports;
 mod lease;
 mod limping;
+mod live_data;
 mod log_paths;
 mod lost_records;
 mod machine;
@@ -32,6 +35,7 @@ mod new_disks;
 mod other_histories;
 mod outages;
 mod owners;
+mod presence;
 mod recovery;
 mod redundancy;
 mod reopening;

@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use statite_protocol::{
-    App, BundleHash, ClientId, Closure, Digest, Emission, Entry, EntryKind, Event, Failure, HostId, Index,
-    Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
+    App, BundleHash, ClientId, Closure, Digest, Emission, EndedStream, Entry, EntryKind, Event, Failure,
+    HostId, Index, Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
 };
 
+use super::jobs::JobHistory;
+use super::live::LiveHistory;
 use super::stream::Stream;
-use crate::app::{SimulatedApp, input_number, is_broken};
+use crate::app::{LIVE, SimulatedApp, input_number, is_broken};
 use crate::report::{Checked, Promise, ensure};
 use crate::sink::Sink;
 
@@ -29,6 +31,13 @@ pub struct OperatorRequests {
 pub struct Streams {
     pub inputs: Stream<Taken>,
     pub outputs: Stream<Bytes>,
+    pub live: LiveHistory,
+    /// The last output that any host has sent.
+    pub sent: Seq,
+    /// Where the log says that they ended, if the client may join again.
+    pub readmitted: Option<EndedStream>,
+    /// It had joined the original, and has yet to join this restored session.
+    pub is_expected: bool,
 }
 
 #[derive(Debug)]
@@ -43,6 +52,7 @@ pub struct History {
     end: Position,
     pub clients: BTreeMap<ClientId, Streams>,
     pub effects: Stream<Bytes>,
+    pub jobs: JobHistory,
     started: bool,
     answered: Seq,
     /// Turns that one host could not finish, and that no other has run since.
@@ -61,6 +71,18 @@ pub struct History {
 impl History {
     pub fn new(policy: Policy) -> Self {
         Self { app: SimulatedApp::restore(Default::default(), Default::default(), policy), ..Self::default() }
+    }
+
+    /// That of a session which begins with the state that the `original` log leaves. Its clients' streams begin again.
+    pub fn after(policy: Policy, original: &[Entry]) -> Checked<Self> {
+        let mut history = Self::new(policy);
+        original.iter().try_for_each(|entry| history.extend(entry, &OperatorRequests::default()))?;
+        for streams in history.clients.values_mut() {
+            *streams =
+                Streams { live: LiveHistory::after_restore(), is_expected: true, ..Streams::default() };
+        }
+        history.end = if original.is_empty() { Position::GENESIS } else { Position::RESTORED };
+        Ok(history)
     }
 
     pub fn end(&self) -> Position {
@@ -123,7 +145,10 @@ impl History {
         for (event, length) in &recording.turns {
             self.run(event, tape.split_off(..*length as usize).unwrap_or_default())?;
         }
-        recording.notes.iter().try_for_each(|note| self.note(note, requests))
+        recording.notes.iter().try_for_each(|note| self.note(note, requests))?;
+        // A turn that failed is noted last, but was tried before any of these.
+        recording.notes.iter().for_each(|note| self.note_presence(note));
+        Ok(())
     }
 
     fn run(&mut self, event: &Event, tape: &[u8]) -> Checked {
@@ -135,6 +160,8 @@ impl History {
         for emission in emitted {
             match emission {
                 Emission::Handling(_) => {}
+                Emission::Transient(output) => self.emit_transient(index, &output),
+                Emission::Job(job) => self.jobs.submit(job),
                 Emission::Effect(effect) => self.effects.push(index, effect.body),
                 Emission::Output { to, payload } => {
                     let addressed = self.clients.iter_mut().filter(|(id, _)| to.is_none_or(|to| to == **id));
@@ -201,6 +228,10 @@ impl History {
                 self.is_final = true;
                 requests.closed
             }
+            Note::Readmitted(client, stream) => {
+                self.clients.entry(*client).and_modify(|it| it.readmitted = Some(**stream));
+                true
+            }
             Note::Barred(client) => requests.barred.contains(client),
             _ => true,
         };
@@ -243,18 +274,22 @@ impl History {
                 let again = std::mem::replace(&mut self.started, true);
                 ensure!(!again, NoDivergence, "entry {index} starts the app again");
             }
-            Event::Joined { client } => {
-                let again = self.clients.insert(*client, Streams::default()).is_some();
-                ensure!(!again, NoDivergence, "{client:?} joins again in entry {index}");
+            Event::Joined { client } => match self.clients.get_mut(client) {
+                Some(streams) => streams.join_again(*client, index)?,
+                None => _ = self.clients.insert(*client, Streams::default()),
+            },
+            Event::Presence { client, change } => {
+                self.clients.entry(*client).or_default().live.on_presence(*change)?
             }
             Event::Input { client, payload } => {
+                self.clients.get_mut(client).map_or(Ok(()), |streams| streams.live.on_input(payload))?;
                 let due = self.clients.get_mut(client).map(|streams| {
                     streams.inputs.push(index, Taken { digest: Digest::default().chain(payload), failed });
                     streams.inputs.last()
                 });
                 let number = input_number(payload);
                 ensure!(
-                    number == due,
+                    number == due || (due.is_some() && payload.last() == Some(&LIVE)),
                     AcknowledgedMeansKept,
                     "entry {index} runs input {number:?} of {client:?} where {due:?} is due"
                 );
@@ -268,7 +303,9 @@ impl History {
                     self.answered
                 );
             }
-            Event::Timer { .. } | Event::Upgrade { .. } => {}
+            Event::JobDone(result) => self.jobs.answer(result)?,
+            Event::Upgrade { .. } => self.jobs.on_upgrade(),
+            Event::Timer { .. } => {}
         }
         Ok(())
     }

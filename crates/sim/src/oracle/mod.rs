@@ -6,6 +6,8 @@
 
 mod entries;
 mod history;
+mod jobs;
+mod live;
 mod marks;
 mod stream;
 
@@ -35,6 +37,8 @@ pub struct Oracle {
     pub requests: OperatorRequests,
     policy: Policy,
     entries: Entries,
+    /// The log of the session that this one was restored from, if any.
+    original: Vec<Entry>,
     history: History,
     marks: Marks,
     emitter: Option<(Term, HostId)>,
@@ -74,6 +78,7 @@ impl Oracle {
             requests: OperatorRequests::default(),
             policy,
             entries: Entries::default(),
+            original: Vec::new(),
             history: History::new(policy),
             marks: Marks::default(),
             emitter: None,
@@ -92,6 +97,12 @@ impl Oracle {
         }
     }
 
+    pub fn restore(&mut self, original: Vec<Entry>) -> Checked {
+        self.history = History::after(self.policy, &original)?;
+        self.original = original;
+        Ok(())
+    }
+
     pub fn rollbacks(&self) -> u64 {
         self.abandoned.len() as u64
     }
@@ -100,8 +111,17 @@ impl Oracle {
         self.history.effects.last()
     }
 
+    pub fn jobs(&self) -> &jobs::JobHistory {
+        &self.history.jobs
+    }
+
     pub fn outputs(&self, client: ClientId) -> Seq {
         self.history.outputs(client)
+    }
+
+    /// After a restore or a removal. Joining takes a turn, and the client has no streams until then.
+    pub fn has_yet_to_join(&self, client: ClientId) -> bool {
+        self.history.clients.get(&client).is_some_and(|it| it.is_expected || it.readmitted.is_some())
     }
 
     pub fn inputs(&self, client: ClientId) -> Seq {
@@ -168,6 +188,8 @@ impl Oracle {
     ) -> Checked {
         match message {
             HostMessage::Emit(emit) => self.emitted(host, log, client, emit),
+            HostMessage::Transients(it) => self.sent_transients(host, log, client, it),
+            HostMessage::Standing(it) => self.sent_standing(host, log, client, it),
             HostMessage::Refused { refusal, .. } if !self.may_lose => {
                 self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
             }
@@ -181,6 +203,7 @@ impl Oracle {
         self.justify(host, log, |history| {
             history.inputs(client) >= emit.acknowledged && history.outputs(client) >= last
         })?;
+        self.history.clients.entry(client).and_modify(|it| it.sent = it.sent.max(last));
         let entry =
             self.history.clients.get(&client).map(|streams| streams.inputs.index_of(emit.acknowledged));
         let disks = self.rebuildable.values().filter(|&&through| Some(through) >= entry).count();
@@ -352,7 +375,7 @@ impl Oracle {
         self.tally.excuse(Excuse::BehindTheService, self.sink_seen > fork.index);
         self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
-        let history = std::mem::replace(&mut self.history, History::new(self.policy));
+        let history = std::mem::replace(&mut self.history, History::after(self.policy, &self.original)?);
         self.abandoned.push(Abandoned { history, fork: fork.index });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;
@@ -403,9 +426,9 @@ impl Oracle {
 /// Whether a closing session that has lost this entry finds out all that it said again. A forced close gives up
 /// what is owed, which the session would not do again by itself.
 fn is_logged_again(entry: &Entry, is_forced: bool) -> bool {
-    use Note::{Answered, Claimed, Confirmed, Left, Returned, Served, Vouched};
+    use Note::{Afresh, Answered, Claimed, Confirmed, Left, Returned, Served, Vouched};
     let is_repeated = |note: &Note| {
-        let is_of_client = matches!(note, Claimed(..) | Confirmed(..) | Left(_) | Returned(_));
+        let is_of_client = matches!(note, Claimed(..) | Afresh(_) | Confirmed(..) | Left(_) | Returned(_));
         let is_plain_close = matches!(note, Note::Closure(_)) && !is_forced;
         is_of_client || is_plain_close || matches!(note, Answered(_) | Served { .. } | Vouched(_))
     };
