@@ -78,6 +78,10 @@ class Scheduling(unittest.TestCase):
         first, second, narrow = owner(10, seconds=30), owner(10), owner(6)
         self.assertEqual(list(start_all(Schedule([narrow, second, first], range(32), 100))), [first, narrow])
 
+    def test_a_measurement_raises_a_share_of_the_pool_and_never_lowers_it(self):
+        measured = [sharer().as_measured(10, 30), sharer().as_measured(10, 1), owner(2).as_measured(10, 30)]
+        self.assertEqual([(case.seconds, case.cores) for case in measured], [(10, 3), (10, 0.5), (10, 2)])
+
     def test_memory_is_not_promised_twice(self):
         cases = [owner(1, memory_gib=6), *(sharer(memory_gib=2) for _ in range(9))]
         self.assertEqual(len(start_all(Schedule(cases, range(32), memory_gib=11))), 3)

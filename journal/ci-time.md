@@ -157,6 +157,40 @@ Stalls are seen by a sleeping thread on each core, since a hypervisor stops one 
 
 The table of measured costs that lost above is now kept, as `audit/cases/times.tsv`. A command refreshes it, and a case without a row uses what it declares, so a rename costs nothing.
 
+### The first full run
+
+It was of a fresh clone on 32 cores, with 1,481 deciding cases. One failed, because a fix had outdated its set-up. None failed by chance, though the hypervisor withheld up to 12% of the time. The longest stall was 90 ms.
+
+| Step | Ends at |
+|---|---|
+| Build, lints and `prepare` | 176 s |
+| `cargo test`, and beside it the examples and the browser | 680 s |
+| Deciding cases | 1,702 s |
+| Advisory cases, on a machine that was no longer quiet | 1,938 s |
+
+That is 32 minutes, where the aim was to stay within the 30 that it took with 1,410 cases. The verdict is known after 28. I had expected the reference app's tests to hide a minute or two of the advisory cases, and they take 8 s.
+
+I had guessed 918 s for the deciding cases, and they took 1,022. The simulation left out the brake, and the brake is what limits the pool: it was 70 to 85% busy, while owned cores were idle for 40 to 80% of the time.
+Owners booked 11,600 core-seconds and used 6,600. That is the price of owning. The others used 10,100 of the 12,000 that they booked, and a JavaScript case takes 2.7 cores, not 2.
+
+The simulation was run again with each case's measured time and use, and with the brake. It assumes that three tenths of an owner's work lands in the pool, and that nothing is stolen.
+
+| Order | A case in the pool counts for | Deciding cases take | The pool is overfull for |
+|---|---|---|---|
+| Declared | What it declares | 916 s | 47 s |
+| Measured | What it declares | 930 s | 18 s |
+| **Measured** | **The more of what it declares and what it used** | **941 s** | **0 s** |
+| Measured | 1.4 times what it used, and 0.25 at least | 939 s | 0 s |
+| Measured | 1.25 times what it used, and 0.25 at least | 922 s | 0 s |
+
+So measurements make the run safer, and no shorter. The last two would run more cases on a core than have ever been tried, to gain 2% at most.
+
+What could shorten it, and was not tried:
+
+- `cargo test` takes 504 s, one test program at a time, and leaves most cores idle. Cases could have the cores that it is kept off. Without that separation they failed by chance beside it.
+- Owners that declared many cores only to keep neighbours away, such as the four with 16, could now declare fewer.
+- Each host of a JavaScript case compiles QuickJS to machine code, which is 2,900 s of processor time in all.
+
 ## `.ci/run quick`
 
 On three cores, and after the build, a change to `station` took 79 s of tests and 54 s of cases. The tests for a change to `protocol` took 339 s there, of which the simulator's seeds were 125. It was not timed on 8.

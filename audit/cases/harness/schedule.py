@@ -7,7 +7,7 @@ is a fault. So the pool must never be full, and a case that declares whole cores
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 # While the pool is busier than this, each case in it counts as CORES_WHEN_BUSY at least.
 BUSY_SHARE = 0.75
@@ -28,6 +28,11 @@ class Needs:
     @property
     def cost(self) -> float:
         return self.seconds * self.cores
+
+    def as_measured(self, seconds: float, processor_seconds: float) -> "Needs":
+        """A case in the pool counts for what it used, if that is more than it declares."""
+        used = processor_seconds / max(seconds, 1)
+        return replace(self, seconds=seconds, cores=self.cores if self.owns_cores else max(self.cores, used))
 
 
 def sample(cases: Iterable[Needs], core_seconds: float) -> list[Needs]:
