@@ -74,7 +74,9 @@ Three things had changed underneath, and none caused a conflict.
 
 - **Second tries.** A collection of garbage now comes directly before its event (O1670, O1722), and that event is moved to the front of its batch. Presence came between the two, or after the returning client's own input. It now waits while a collection holds inputs, except for a client that is in the batch.
 - **Attempts.** A host's attempt at "away" counted as the first of two at "removed". The kind of change is now part of an attempt.
-- **The wait for a note** was reported only to the stream of outputs (T15). The stream of transient outputs took it for a queue.
+- **The wait for a note** was reported only to the stream of outputs (T15). The stream of transient outputs took it for a queue. With notes of 160 ms, a watcher got 14 of 101 frames, and now gets all. The first story for this slowed the stations step by step, and passed either way, since by then the window was wide.
+
+One seed in 3,000 then failed because the oracle judged news that had failed after its entry's notes. The product had the same mistake, where it lost a fresh start that was logged in that entry.
 
 In the clients and SDKs:
 

@@ -1,7 +1,7 @@
 //! Where and when jobs run. The simulator checks their results under faults.
 
 use statite_protocol::wire::{MemberMessage, PeerBody, PeerMessage};
-use statite_protocol::{Event, HostId, Input, JobMessage, JobResult, JobStatus, Seq, Term};
+use statite_protocol::{Closure, Event, HostId, Input, JobMessage, JobResult, JobStatus, Seq, Term};
 
 use crate::stage::{Pid, Stage};
 
@@ -55,6 +55,18 @@ fn a_result_from_the_other_side_of_a_recovery_is_ignored() {
         stage.run(200);
         assert_eq!(Vec::from_iter(results(&mut stage).into_iter().map(|it| it.body)), [body]);
     }
+}
+
+#[test]
+fn no_job_starts_while_a_close_waits_for_the_services_answers() {
+    let (mut stage, pid) = with_a_client();
+    (stage.hosts[0].job_time, stage.sink_away) = ((300, 0), true);
+    ["effect", "job 1", "job 2"].into_iter().for_each(|it| stage.send(pid, it));
+    stage.settle(pid);
+    stage.close(false);
+    stage.run(1000);
+    assert_eq!((stage.ledger().closure, stage.ledger().jobs.unanswered()), (Closure::Open, 1));
+    assert_eq!(stage.hosts[0].jobs, [Seq(1)]);
 }
 
 /// Keeps worker 0 busy for so many seconds, with jobs of 20 ms that wait for 30 on host 0.
