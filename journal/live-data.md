@@ -99,4 +99,4 @@ A headset that was away for over an hour needed an operator and a new token.
 
 Barring a client that had already expired used to log nothing, since it was out anyway. It is now logged.
 
-A client that an earlier release removed has no record of its outputs, so its new ones begin at 2. If its old process then wakes during a recovery, it can dispute that, and an operator has to bar it.
+A client that an earlier release removed has no record of its outputs. At first its new ones began at 2, and a second reading pointed out that this gave numbers a second value. They now begin after 2⁴⁸, and its generations after 2³⁰. Its `after` is 0, which may overstate what it missed.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::Removal;
 use crate::Seq;
 
-/// Where a removed client's outputs had got to. All is zero if an earlier release removed it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Where a removed client's outputs had got to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EndedStream {
     pub confirmed: Seq,
     pub last: Seq,
@@ -18,6 +18,10 @@ pub struct EndedStream {
 }
 
 impl EndedStream {
+    /// For a client that a release before version 6 removed, and kept none of this for. No stream can have got so far: it
+    /// would take nine years at a million outputs a second. JavaScript's numbers are exact for 32 times as many.
+    pub const UNRECORDED: Self = Self { confirmed: Seq(0), last: Seq(1 << 48), generation: 1 << 30 };
+
     /// The new stream's outputs follow this number.
     pub fn skipped(self) -> Seq {
         self.last.next()
@@ -28,6 +32,27 @@ impl EndedStream {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Missed {
     pub why: Removal,
-    /// The last output that it had confirmed. Every later one was dropped, until it joined again.
+    /// The last output that it is known to have confirmed. It may lack any later one, until it joined again.
     pub after: Seq,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientId, Clients, Holder};
+
+    #[test]
+    fn a_client_whose_stream_was_not_recorded_is_given_no_number_again() {
+        let (mut clients, client) = (Clients::default(), ClientId(1));
+        clients.join(client);
+        clients.claim(client, Holder { nonce: 1, generation: 7 });
+        (0..50).for_each(|_| clients.send(client, b"output"));
+        clients.remove(client, Removal::Expired);
+        clients.ended_streams.clear();
+
+        clients.readmit(client, clients.ended_stream(client));
+        clients.join(client);
+        let account = clients.get(client).unwrap();
+        assert!(clients.outputs(account).settled() > Seq(50) && account.holder.generation >= 7);
+    }
 }
