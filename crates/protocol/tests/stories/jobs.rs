@@ -62,7 +62,7 @@ fn no_job_starts_while_a_close_waits_for_the_services_answers() {
     let (mut stage, pid) = with_a_client();
     (stage.hosts[0].job_time, stage.sink_away) = ((300, 0), true);
     ["effect", "job 1", "job 2"].into_iter().for_each(|it| stage.send(pid, it));
-    stage.settle(pid);
+    stage.run_until("the first has begun", |stage| !stage.hosts[0].jobs.is_empty());
     stage.close(false);
     stage.run(1000);
     assert_eq!((stage.ledger().closure, stage.ledger().jobs.unanswered()), (Closure::Open, 1));

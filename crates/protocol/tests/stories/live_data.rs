@@ -36,6 +36,21 @@ fn a_process_that_takes_over_is_not_sent_what_the_last_one_had() {
     assert!(stage.processes[second].admitted && stage.processes[second].transients.is_empty());
 }
 
+/// O1985.
+#[test]
+fn a_watcher_that_joins_between_key_frames_gets_nothing_until_the_next() {
+    let mut stage = Stage::without_clients();
+    let camera = stage.join(1);
+    stage.send(camera, "frame 1");
+    stage.settle(camera);
+    let watcher = stage.open_watching(2, Start::Fresh, Tracks::ALL);
+    stage.settle(watcher);
+    ["frame 2", "frame 3", "frame 1", "frame 2"].into_iter().for_each(|it| stage.send(camera, it));
+    stage.run(200);
+    let got = stage.processes[watcher].transients.iter().map(|it| (it.number.0, it.missed));
+    assert_eq!(Vec::from_iter(got), [(3, 2), (4, 0)]);
+}
+
 #[test]
 fn a_frame_is_shown_only_once_a_station_has_noted_it() {
     let mut stage = Stage::without_clients();
