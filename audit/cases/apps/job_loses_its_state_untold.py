@@ -1,6 +1,7 @@
 """A chain that is not kept cannot be warmed up, so a move ends its state. Some logged result must then come from a run that
 was told of that, even if the old source finishes a job and passes its result on."""
 
+import itertools
 import struct
 
 from harness import Cluster, case, demand, expected_to_fail, jobs, need, wait_for
@@ -22,7 +23,7 @@ def chain_after_a_failure(moves):
 
     # Each result has the number of jobs that its state is made from, and whether its run was told of a loss.
     states = [struct.unpack("<I4xI", each.body) for each in jobs.results(client)[1:]]
-    for (before, _), (count, was_told) in zip(states, states[1:]):
+    for (before, _), (count, was_told) in itertools.pairwise(states):
         demand(was_told or count == before + 1, f"the chain lost its state, and no result says so: {states}")
 
 
