@@ -2,16 +2,20 @@
 //!
 //! The first crew runs, and may be cut off from anyone for any time. The second is recovered from backups of the
 //! founding by an operator who accepts the loss, so no mark stops it and only the stations' facts can. Two more operators
-//! each restore a copy, without reaching a source.
+//! each restore a copy, without reaching a source. A forced close may reach any of the stations and of the first crew's
+//! three voters, and a voter that it has reached answers clients.
 
 use stateright::{Model, Property};
 
 use crate::{require, spend};
 
 pub const CLOSE_IS_FINAL: &str = "no turn is shown once a close is done";
+pub const DISCARD_IS_TRUE: &str = "a crew shows no turn once a client was told that it is discarded";
 pub const ONE_OWNER: &str = "once a restored copy runs, no other session does";
 pub const STATIONS_AGREE: &str = "stations never name two owners";
 pub const SAVE_IS_RESPECTED: &str = "a plain close deletes no turn that a save lacks";
+
+const MAJORITY: u8 = 2;
 
 /// A rule to break.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +29,10 @@ pub enum Flaw {
     /// A forced close or a later owner stops recoveries, but not notes.
     NoteAfterAnEnding,
     DiscardAtOneStation,
+    /// A voter tells clients of a forced close that only it has.
+    ToldOnOneTombstone,
+    /// The same, once one station has it too.
+    ToldOnOneStation,
     OwnerAtOneStation,
     OwnerInAnyOrder,
     SaveAtOneStation,
@@ -58,6 +66,8 @@ pub struct World {
     has_read: [bool; 2],
     is_confirmed: bool,
     copy_runs: [bool; 2],
+    /// How many of the first crew's voters have deleted it for a forced close. A third would change nothing.
+    tombstones: u8,
     turns_left: u8,
 
     // No rule reads the rest.
@@ -65,7 +75,9 @@ pub struct World {
     has_saved: bool,
     has_closed: bool,
     has_discarded: bool,
+    has_told_discard: bool,
     shown_after_close: bool,
+    shown_after_told: bool,
     shown_beside_copy: bool,
 }
 
@@ -78,6 +90,8 @@ pub enum Step {
     Confirm,
     RecordDiscard(usize),
     FinishDiscard,
+    DeleteOnAVoter,
+    TellDiscard,
     RecordOwner { copy: usize, station: usize },
     RunCopy(usize),
     RecordSave(usize),
@@ -102,6 +116,7 @@ impl EndingsModel {
                 require(!(facts.is_discarded || facts.owner.is_some()) || self.has(Flaw::NoteAfterAnEnding))?;
                 spend(&mut world.turns_left)?;
                 world.shown_after_close |= world.has_closed || world.has_discarded;
+                world.shown_after_told |= world.has_told_discard && crew == 0;
                 world.shown_beside_copy |= world.copy_runs.contains(&true);
             }
             Step::Close { crew, station } => {
@@ -127,6 +142,18 @@ impl EndingsModel {
             Step::FinishDiscard => {
                 self.require_all(world, Flaw::DiscardAtOneStation, |facts| facts.is_discarded)?;
                 world.has_discarded = true;
+            }
+            Step::DeleteOnAVoter => {
+                require(world.tombstones < MAJORITY)?;
+                world.tombstones += 1;
+                world.is_serving[0] &= world.tombstones < MAJORITY;
+            }
+            Step::TellDiscard => {
+                require(world.tombstones > 0)?;
+                if world.tombstones < MAJORITY && !self.has(Flaw::ToldOnOneTombstone) {
+                    self.require_all(world, Flaw::ToldOnOneStation, |facts| facts.is_discarded)?;
+                }
+                world.has_told_discard = true;
             }
             Step::RecordOwner { copy, station } => {
                 let is_next = world.stations[..station].iter().all(|facts| facts.owner == Some(copy));
@@ -163,6 +190,8 @@ impl Model for EndingsModel {
         steps.extend([
             Step::Confirm,
             Step::FinishDiscard,
+            Step::DeleteOnAVoter,
+            Step::TellDiscard,
             Step::FinishSave,
             Step::RunCopy(0),
             Step::RunCopy(1),
@@ -185,6 +214,7 @@ impl Model for EndingsModel {
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::<Self>::always(CLOSE_IS_FINAL, |_, world| !world.shown_after_close),
+            Property::<Self>::always(DISCARD_IS_TRUE, |_, world| !world.shown_after_told),
             Property::<Self>::always(ONE_OWNER, |_, world| {
                 !world.shown_beside_copy && world.copy_runs != [true; 2]
             }),
@@ -196,6 +226,9 @@ impl Model for EndingsModel {
             }),
             Property::<Self>::always(SAVE_IS_RESPECTED, |model, world| {
                 !(world.has_saved && world.has_closed && world.turns_left < model.turns)
+            }),
+            Property::<Self>::sometimes("one voter tells a client of a forced close", |_, world| {
+                world.has_told_discard && world.tombstones == 1
             }),
             Property::<Self>::sometimes("the recovered crew serves, and a copy takes over", |_, world| {
                 world.is_serving[1] && world.copy_runs[1]

@@ -5,12 +5,14 @@
 //! can be lost. [`lease`] has no log. It asks whether two hosts can emit at the same time.
 //! [`ground`] has stations and former crews. It asks which recovered logs may be served, and what may be deleted.
 //! [`marks`] has the elections and leases that it leaves out, and [`endings`] the forced closes, owners and saves.
+//! [`converted_closes`] has the closes that an earlier release may have let an operator give up.
 //! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
 //! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
 //! must then find a counterexample: that shows both that the rule is needed and that the check can fail.
 
+pub mod converted_closes;
 pub mod crew;
 pub mod endings;
 pub mod ground;

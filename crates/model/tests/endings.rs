@@ -16,6 +16,8 @@ fn every_rule_of_an_ending_is_needed() {
         (Flaw::ReadBeforeTheGrant, CLOSE_IS_FINAL),
         (Flaw::NoteAfterAnEnding, CLOSE_IS_FINAL),
         (Flaw::DiscardAtOneStation, CLOSE_IS_FINAL),
+        (Flaw::ToldOnOneTombstone, DISCARD_IS_TRUE),
+        (Flaw::ToldOnOneStation, DISCARD_IS_TRUE),
         (Flaw::OwnerAtOneStation, ONE_OWNER),
         (Flaw::OwnerInAnyOrder, STATIONS_AGREE),
         (Flaw::SaveAtOneStation, SAVE_IS_RESPECTED),
