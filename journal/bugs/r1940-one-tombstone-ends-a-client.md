@@ -9,7 +9,7 @@ The client believed that once no source had served it for 1.8 s, which a recover
 
 ## Fix
 That host answers a hello only once the close is proven. Until then each hello makes it ask the stations and the other voters, at most every 0.2 s.
-A station's record of the close is proof, and so are tombstones on most voters. It stores that it has one (`node/forced_closes.rs`).
+The stations' records of the close are proof ([R1941](r1941-one-station-ends-a-client.md) has how many it takes), and so are tombstones on most voters. It stores that it has one (`node/forced_closes.rs`).
 
 Asking only the stations would leave clients waiting after a close that reached every voter while the stations were down. Asking only the voters would do so after the close of a session that had one disk left.
 
@@ -17,4 +17,4 @@ Asking only the stations would leave clients waiting after a close that reached 
 The first client to ask a host after a forced close gets its answer one hello later. If there is no proof, it hears `unreachable` until the close is repeated.
 
 ## Test
-The stories `a_forced_close_is_told_to_a_client_only_once_a_station_or_most_voters_have_it` and `a_close_that_reached_one_voter_is_named_if_the_others_cannot_do_without_it`. The second was seen to fail without the fix.
+The stories `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it` and `a_close_that_reached_one_voter_is_named_if_the_others_cannot_do_without_it`. The second was seen to fail without the fix.

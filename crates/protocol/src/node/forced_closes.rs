@@ -1,11 +1,11 @@
 //! Whether a close by force has succeeded, as a host that deleted the session for it finds out.
 //!
 //! Its own tombstone does not show that: the close may have reached a minority, and the other voters may serve on. So it
-//! tells a client of the close only once a station has recorded it, or most voters have shown their tombstones.
+//! tells a client of the close only once the stations show that it succeeded, or most voters have shown their tombstones.
 
 use super::Node;
 use crate::wire::{PeerBody, Tombstone};
-use crate::{HostId, MemberId, SessionId, SiteName, StationId, Time};
+use crate::{Facts, HostId, MemberId, SessionId, SiteName, StationId, Time};
 
 impl Node {
     /// Call it for each hello, since a client that gets no answer repeats that.
@@ -19,9 +19,13 @@ impl Node {
         }
     }
 
-    pub(super) fn on_close_recorded(&mut self, now: Time, session: SessionId, by: StationId) {
+    pub(super) fn on_facts_of_close(&mut self, now: Time, session: SessionId, by: StationId, facts: &Facts) {
+        let Some(answers) = self.unproven_closes.get_mut(&session) else { return };
         if self.tombstones.get(&session).is_some_and(|it| it.site.is_none_or(|site| site == by.site)) {
-            self.prove_close(now, session);
+            answers.on_answer(by, facts.clone());
+            if answers.prove_a_close(self.host.stations.at(by.site)) {
+                self.prove_close(now, session);
+            }
         }
     }
 

@@ -38,6 +38,14 @@ impl StationFacts {
         self.answers.values().any(|facts| facts.end != End::Open)
     }
 
+    /// A crew serves on with any one station that lacks the close. So all of these must have it, unless one says that the
+    /// operator has already seen that.
+    pub fn prove_a_close(&self, mut stations: impl Iterator<Item = u32>) -> bool {
+        let has_close = |number: u32| self.answers.get(&number).is_some_and(|facts| facts.end != End::Open);
+        self.answers.values().any(|facts| facts.end == End::Discarded)
+            || (self.show_a_close() && stations.all(has_close))
+    }
+
     /// The newest epoch that the session has owned or given up, or zero if it has owned none. An owner is recorded at
     /// every station. So all of these must have answered, and one must have its record from the founding or from a source,
     /// and not only from what hosts' disks hold.

@@ -65,9 +65,7 @@ impl Node {
         report: StationReport,
         relay: Option<HostId>,
     ) {
-        if report.record.facts.end != End::Open {
-            self.on_close_recorded(now, session, from);
-        }
+        self.on_facts_of_close(now, session, from, &report.record.facts);
         if self.site_of(session) != Some(from.site) {
             return;
         }

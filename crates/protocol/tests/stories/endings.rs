@@ -334,7 +334,7 @@ fn a_closing_session_is_said_to_be_recovering_only_until_its_log_is_confirmed() 
 
 /// R1940: a client was told for good that the session was discarded, and the other two voters then served it.
 #[test]
-fn a_forced_close_is_told_to_a_client_only_once_a_station_or_most_voters_have_it() {
+fn a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it() {
     for (closed_on, is_recorded) in [(1, false), (1, true), (2, false)] {
         let mut stage = Stage::without_clients();
         if is_recorded {
@@ -357,5 +357,25 @@ fn a_forced_close_is_told_to_a_client_only_once_a_station_or_most_voters_have_it
             (1..3).for_each(|host| stage.start(host));
             stage.run_until("the guest is served", |stage| stage.processes[guest].is_saved());
         }
+    }
+}
+
+/// R1941: the other two voters can serve on with the other station.
+#[test]
+fn one_station_proves_a_forced_close_only_if_it_was_told_that_the_close_succeeded() {
+    for (end, reason) in [(End::Closed, Reason::Unreachable), (End::Discarded, DISCARDED)] {
+        let mut stage = Stage::without_clients();
+        (1..3).for_each(|host| stage.kill(host));
+        stage.kill_station(0);
+        stage.operate(0, Request::Discard(stage.spec.id()));
+        stage.record_at(1, &Facts { end, has_tombstone: true, ..Facts::default() });
+        stage.run(10_000);
+        let guest = stage.open(1, Start::Fresh);
+        stage.run(5000);
+        assert_eq!(stage.processes[guest].reason(), Some(&reason), "{end:?}");
+
+        stage.start_station(0);
+        stage.record_at(0, &Facts { end, has_tombstone: true, ..Facts::default() });
+        assert_eq!(stage.final_refusal(guest).reason, DISCARDED);
     }
 }

@@ -147,11 +147,13 @@ impl Stage {
     /// As an operator, has every station record these facts.
     #[track_caller]
     pub fn record(&mut self, facts: Facts) {
-        for station in 0..self.stations.len() {
-            let request = StationRequest::Record(vec![(self.spec.id(), facts.clone())]);
-            self.stations[station].inbox.push_back(StationInput::Operator { from: 0, request });
-            self.run_until("they are on disk", |stage| stage.facts(station).include(&facts));
-        }
+        (0..self.stations.len()).for_each(|station| self.record_at(station, &facts));
+    }
+
+    pub fn record_at(&mut self, station: usize, facts: &Facts) {
+        let request = StationRequest::Record(vec![(self.spec.id(), facts.clone())]);
+        self.stations[station].inbox.push_back(StationInput::Operator { from: 0, request });
+        self.run_until("they are on disk", |stage| stage.facts(station).include(facts));
     }
 
     fn reaches(&self, host: usize, station: usize) -> bool {
