@@ -136,6 +136,7 @@ mod tests {
             origin: None,
             site: None,
             is_settled: true,
+            is_proven: true,
         };
         Stored::Retired { session: spec().id(), tombstone: wire::encode(&tombstone) }
     }

@@ -80,7 +80,11 @@ impl Node {
         let settled = if let Some(crew) = reopened.filter(|_| !is_taken) {
             Tombstone::released_by(crew.clone())
         } else if is_taken || census.silent(ctx, &own.crew).is_some_and(|it| it.len() <= MOST_SILENT) {
-            Tombstone { is_settled: true, ..own.clone() }
+            // Stations know nothing of that release's forced closes, and most voters may have had no disk left.
+            let is_voter = |host| own.crew.electors().any(|voter| voter.host() == host);
+            let is_open = census.evidence().any(|(host, it)| is_voter(host) && it.ended.is_none());
+            let is_proven = own.is_proven || (own.is_unproven() && !is_open);
+            Tombstone { is_settled: true, is_proven, ..own.clone() }
         } else {
             census.poll(ctx, &own.crew);
             return false;

@@ -41,7 +41,7 @@ impl Node {
 
     fn prove_close(&mut self, now: Time, session: SessionId) {
         if let Some(own) = self.tombstones.get(&session).filter(|it| it.is_unproven()) {
-            let proven = Tombstone { is_settled: true, ..own.clone() };
+            let proven = Tombstone { is_proven: true, ..own.clone() };
             self.unproven_closes.remove(&session);
             self.tombstone_repair.senders.remove(&session);
             self.store_tombstone(now, session, proven);

@@ -99,3 +99,14 @@ fn it_stands_if_a_restored_copy_has_taken_the_state() {
     assert!(alone.tells_a_client());
     assert_eq!(alone.node.tombstones[&spec().id()].owner, owner);
 }
+
+/// R1941.
+#[test]
+fn a_converted_forced_close_is_not_told_while_other_voters_have_the_session() {
+    for is_held in [true, false] {
+        let mut alone = Alone::with_tombstone(&Tombstone { progress: None, ..converted_close() });
+        let held = is_held.then_some(converted_close().crew);
+        alone.take_census(&[(1, held.clone()), (2, held), (3, None), (4, None)]).unwrap();
+        assert_eq!(alone.tells_a_client(), !is_held);
+    }
+}

@@ -156,6 +156,7 @@ fn a_recovered_log_gives_way_to_a_forced_close_only_by_a_crew_from_beyond_its_en
             origin: None,
             site: None,
             is_settled: true,
+            is_proven: true,
         };
         alone.node.superseded_by(&Evidence { ended: Some(ended), ..later }, spec().id()).is_some()
     };

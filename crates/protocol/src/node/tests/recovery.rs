@@ -143,6 +143,7 @@ fn retired(crew: Crew, ending: Option<CloseRecord>) -> Holding {
         origin: None,
         site: None,
         is_settled: true,
+        is_proven: true,
     })
 }
 

@@ -27,6 +27,7 @@ fn release(member: MemberId, ending: Option<CloseRecord>) -> PeerBody {
             origin: None,
             site: None,
             is_settled: true,
+            is_proven: true,
         }),
     }
 }

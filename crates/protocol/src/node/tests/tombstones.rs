@@ -18,6 +18,7 @@ fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
         origin: None,
         site: None,
         is_settled: true,
+        is_proven: true,
     };
     alone.hear(1, PeerBody::Release { member, tombstone: Box::new(tombstone), is_in_doubt: false });
     alone.sync();
@@ -38,6 +39,7 @@ fn tombstone(since: u64, ending: Option<CloseRecord>) -> Tombstone {
         origin: None,
         site: None,
         is_settled: true,
+        is_proven: true,
     }
 }
 
