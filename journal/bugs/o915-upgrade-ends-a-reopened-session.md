@@ -15,7 +15,7 @@ It also happens to the serving session if they return after it has reopened, or 
 ## Fix
 A converted tombstone of a close is in doubt: its host tells no client or station of it, and takes a census of every host in reach (`node/doubted_closes.rs`).
 
-- If a host shows a crew that has given the close up, the tombstone becomes a former member's. Such a crew lists a recovery from before stations that the close lacks, and an operator has accepted its loss. That crew is not stopped by the tombstone meanwhile.
+- If a host shows a crew that has given the close up, the tombstone becomes a former member's. Such a crew lists a recovery by an earlier release, without stations, that the close lacks, and an operator has accepted its loss. That crew is not stopped by the tombstone meanwhile.
 - Once at most one host is silent, the close is stored as settled, and stations are asked to list the host's sessions again.
 - A close whose state a restored copy has taken stands at once, since the tombstone may be the only record of that owner.
 
@@ -36,8 +36,9 @@ One census for each converted close, 16 at a time. While two hosts in reach are 
 These are by reading.
 - A reopened crew that is out of the tombstone's reach when that is settled is not found, as in any census.
 - If most of the closed crew stopped before deleting their logs, they recover the closed session for its clients, and tell the stations.
-- The last row of the table has a price. Backups of a session that an old release closed may be recovered during the upgrade, before there are stations, while every tombstone is away.
-  If an operator then accepts the loss, the tombstones take that for the old release's reopening, and no longer stop the session when they return.
+- The last row of the table has a price, which is [O1942](o1942-new-consent-reopens-an-old-close.md).
+
+No close by `193c9407` or later is doubted: their tombstones, logged or forced, name the site.
 
 ## Test
 `audit/cases/run upgrade_ends_a_reopened_session` starts from directories that `bf8c219` wrote (`audit/cases/harness/reopened_session.py`). The hosts with tombstones return with the others, before them, or after the loss was accepted again.

@@ -156,10 +156,10 @@ impl Crew {
             && !other.has_recovery(self.confirmed)
     }
 
-    /// Whether an operator reopened the session after this close, under a release that allowed it. Those had no stations,
-    /// so that recovery is below every generation. A later consent takes the place of that one, and covers it.
+    /// Whether an operator reopened the session after this close, under a release that allowed it. The recovery's term
+    /// shows whose it was. A later consent takes the place of that one, and covers it.
     pub(crate) fn has_given_up_close(&self, tombstone: &Tombstone) -> bool {
-        let is_accepted = |term| term < Term::FIRST_GENERATION && term <= self.loss_accepted;
+        let is_accepted = |term| term < Term::FIRST_WITHOUT_STATIONS && term <= self.loss_accepted;
         tombstone.is_in_doubt()
             && self.has_recovery(tombstone.crew.loss_accepted)
             && self.recoveries().any(|(_, term)| is_accepted(term) && !tombstone.crew.has_recovery(term))

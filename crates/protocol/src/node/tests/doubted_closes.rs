@@ -110,3 +110,16 @@ fn a_converted_forced_close_is_not_told_while_other_voters_have_the_session() {
         assert_eq!(alone.tells_a_client(), !is_held);
     }
 }
+
+/// O1942, which is open.
+#[test]
+#[should_panic(expected = "a new consent gave the close up")]
+fn it_stands_against_backups_that_the_earlier_release_had_only_started() {
+    let (term, end) = (crate::Term::FIRST_GENERATION + 5, at(9, 6));
+    let started = Crew { confirmed: crate::Term(0), loss_accepted: crate::Term(0), ..reopened_crew() };
+    let (since, gaps) = (at(term.0, 7), started.gaps_after_recovery(end, term));
+    let resumed = Crew { since, gaps, reformed: term, confirmed: term, ..started }.accepting_loss();
+    let answers = [1, 2, 3, 4].map(|it| (it, Some(resumed.clone())));
+    let stored = Alone::with_tombstone(&converted_close()).take_census(&answers).unwrap();
+    assert!(stored.ending.is_some(), "a new consent gave the close up");
+}

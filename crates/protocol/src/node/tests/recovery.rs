@@ -249,6 +249,15 @@ fn the_host_with_the_most_advanced_log_recovers_the_crew_under_fresh_identities(
     assert_eq!(crew.voters[1..], [restarted(1), restarted(2)]);
 }
 
+/// O1942.
+#[test]
+fn backups_that_are_recovered_before_there_are_stations_cannot_give_up_a_converted_close() {
+    let finding = Asker::new(three(), false).finds([disk(1, at(1, 8), true), nothing(2)]);
+    let Some(Finding::Reform(crew)) = finding else { panic!("it did not recover the crew") };
+    assert!(crew.reformed < crate::Term::FIRST_GENERATION);
+    assert!(!crew.accepting_loss().has_given_up_close(&crate::fixtures::converted_close()));
+}
+
 #[test]
 fn a_recovery_waits_while_any_host_is_silent_or_live_or_holds_more() {
     for third in [None, replica(member(2), None), disk(2, at(2, 4), false), disk(1, at(1, 8), true)] {
