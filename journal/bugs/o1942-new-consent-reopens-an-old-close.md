@@ -1,4 +1,4 @@
-Partly fixed. **O1942: `resume --accept-loss` can reopen for good a session that `bf8c219` or an earlier release closed.** A close is meant to be final. [O915's fix](o915-upgrade-ends-a-reopened-session.md) caused this.
+Partly fixed. **O1942: `resume --accept-loss` can reopen for good a session that `bf8c219` or an earlier release closed.** A close is meant to be final. [O915's fix](o915-upgrade-ends-a-reopened-session.md) caused this, and its author found it by reading.
 
 ## Trigger
 Backups from before the close are recovered at a site without stations, as happens in the upgrade. An operator accepts their loss. Every host with a tombstone is away until then.

@@ -1,7 +1,7 @@
 Fixed. **R1941: after a forced close that reached one voter and one station, a client is told `discarded` while the session serves on.** That breaks promise 7, as [R1940](r1940-one-tombstone-ends-a-client.md) did.
 
 ## How it showed
-In adding R1940's rule to the `endings` model. The rule took any one station's record for proof, and the model already had a counterexample to that for the operator's command (`DiscardAtOneStation`).
+A reader who had not written R1940's fix found it in adding that rule to the `endings` model. The rule took any one station's record for proof, and the model already had a counterexample to that for the operator's command (`DiscardAtOneStation`).
 R1940's story recorded the close at both stations or at neither. [O906](o906-failed-forced-close-deletes-later.md) and [O1274](o1274-upgrade-finishes-a-failed-close.md) have the same partition on real processes.
 
 ## Cause
