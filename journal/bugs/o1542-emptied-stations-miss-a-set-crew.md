@@ -19,6 +19,9 @@ The file goes when the station has synced a copy of one that has lost nothing, o
 
 So an empty directory counts only with a sign that the site is not new: `--init` without `--new-site`, a revoked station, or a host that has heard of one of the site's sessions.
 
+The first version missed one way to replace both stations, which a second reader found. Two are added while the dead ones are still listed. Neither had such a sign, so each took the other for one that had lost nothing, and both dropped the file before the revocations.
+An added station now vouches for another only if it is its site's first, or has itself dropped the file.
+
 ## Cost
 In a sky whose hosts go out of reach, names are refused for up to an orbit after every station has lost its disk, unless `--name-is-unused` is given. A restart within that orbit begins it again.
 
@@ -26,4 +29,4 @@ In a sky whose hosts go out of reach, names are refused for up to an orbit after
 Stations that are all put back from backups look like restarted ones. Stations that are all emptied and not initialised, beside hosts that have never heard of a session, look like a new site's. Either can still miss such a crew.
 
 ## Test
-`audit/cases/run O1542` has the bug, and three histories that must refuse no name. The station's rules have two unit tests.
+`audit/cases/run O1542` has the bug, and three histories that must refuse no name. The station's rules have three unit tests.

@@ -86,6 +86,11 @@ impl Site {
         self.own.is_some_and(|own| own != number) && !self.revoked.contains(&number)
     }
 
+    /// Whether a station with a lower number is listed or revoked.
+    pub fn has_earlier_station(&self) -> bool {
+        self.listed.union(&self.revoked).next().is_some_and(|&first| Some(first) < self.own)
+    }
+
     fn is_listed(&self) -> bool {
         self.own.is_some_and(|own| self.listed.contains(&own))
     }
@@ -203,7 +208,7 @@ impl<P: Clone> Station<P> {
             start,
             includes,
             is_initialized: self.is_initialized(),
-            may_lack_sessions: self.may_lack_sessions(now),
+            may_lack_sessions: self.may_lack_sessions(now) || self.may_lack_earlier_records(now),
             from,
             checked: records.iter().map(|&(session, _)| session).filter(|it| !self.is_in_doubt(it)).collect(),
             records,

@@ -82,9 +82,18 @@ impl<P: Clone> Station<P> {
                 Initialization::None => !self.refill.unaccounted.is_empty(),
                 Initialization::Done => true,
                 Initialization::OfNewSite => false,
-                // Any earlier station speaks for itself.
-                Initialization::FirstDisk => !self.site.revoked.is_empty(),
+                Initialization::FirstDisk => {
+                    let knows_a_session = self.refill.sample.is_some() || !self.refill.unaccounted.is_empty();
+                    (knows_a_session || !self.site.revoked.is_empty()) && self.may_lack_earlier_records(now)
+                }
             }
+    }
+
+    /// Whether it was added after another station, and has copied none that had lost nothing. Two such stations must not
+    /// vouch for each other, even before they hear that the site has had a session.
+    pub(super) fn may_lack_earlier_records(&self, now: Time) -> bool {
+        let is_added = self.initialization == Initialization::FirstDisk && self.site.has_earlier_station();
+        is_added && self.has_lost_records(now)
     }
 
     /// Emptied stations beside silent crews look like a new site's, so only an operator can say which they are.

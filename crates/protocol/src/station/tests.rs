@@ -376,3 +376,27 @@ fn a_station_whose_site_may_be_new_lacks_no_sessions() {
         [false, true]
     );
 }
+
+/// O1542: two stations are added beside two dead ones, which are then revoked.
+#[test]
+fn added_stations_do_not_vouch_for_each_other_unless_they_are_the_sites_first() {
+    for (first, may_lack) in [(3, true), (1, false)] {
+        let [mut other, mut station] = [first, first + 1].map(|own| {
+            let (mut station, listed) = (Station::new(StartId(own.into()), []), (1..=first + 1).collect());
+            station.handle(ms(0), StationInput::Initialization(Initialization::FirstDisk));
+            station.handle(ms(0), StationInput::RecordsLost { orbit: Duration::from_secs(6) });
+            station.handle(ms(0), StationInput::Site { own, listed, revoked: [].into() });
+            station
+        });
+        let own = first + 1;
+        let ask = PeerStationMessage::Ask(SessionId::default(), StartId(own.into()));
+        let answer = send(&mut other, ms(0), HostRequest::FromStation(own, ask.into())).pop();
+        let Some(StationAction::Send { message: FromStation::ForStation(_, page), .. }) = answer else {
+            panic!("it sent no page")
+        };
+        send(&mut station, ms(0), HostRequest::FromStation(first, page));
+        sync(&mut station);
+        station.handle(ms(0), StationInput::Site { own, listed: [own].into(), revoked: (1..own).collect() });
+        assert_eq!(station.may_lack_sessions(ms(0)), may_lack);
+    }
+}
