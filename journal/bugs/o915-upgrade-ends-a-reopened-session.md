@@ -46,3 +46,5 @@ The rules are in `node/tests/doubted_closes.rs`, `only_a_consent_from_before_sta
 
 ## Is the changed test as strict?
 A model that had not written it compared the case with an earlier one, before the fix. It is: the recording has the same faults, the client resumes where it was, and the demand and the waits are unchanged.
+
+`they_return_after_the_loss_was_accepted_again` adds the first stations with three hosts of five. It was written beside S901's fix, under which that exits with 1, and could not be set up once both were merged. Its set-up now demands that status.
