@@ -46,7 +46,7 @@ Larger bounds, with `explore_ground` or the earlier tests. Every property holds 
 | Two stations, two turns, a close, two recoveries, two bad disks, a late note | 3,518,476 |
 | Two stations, one put back and one revoked, two turns, a move, two bad disks; the stated residual loss is allowed | 7,055,272 |
 
-`marks` has up to 271,362 states in its tests, and `endings` 8,190. No station forgets in `endings`, and no model has names or the refilling of a station.
+`marks` has up to 271,362 states in its tests, `endings` 36,036 and `converted_closes` 245. No station forgets in `endings`, and no model has names or the refilling of a station.
 
 The model of recoveries that hosts and clients decided went with its rules. `2f99873f` is the last commit that has it.
 Four of its rules still hold: clients' rounds, unreadable logs, seals, and a returning disk that stops a crew. `objections` has those, with late clients and saves of what was left out, for stations that have forgotten everything.

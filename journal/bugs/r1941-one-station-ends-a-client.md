@@ -22,3 +22,4 @@ After a forced close that failed, with a station and most voters silent, clients
 
 ## Test
 The story `one_station_proves_a_forced_close_only_if_it_was_told_that_the_close_succeeded`, the model's flaw `ToldOnOneStation`, and `a_converted_forced_close_is_not_told_while_other_voters_have_the_session`.
+The story and the unit test were seen to fail without their fixes. Neither form has been shown on real processes.
