@@ -28,3 +28,39 @@ The lead repeated its widest mix on a release build of `21fd6bc5`: 15 runs, 183,
 One client was neither served nor refused for 2.9 s, on a shared machine. That has not been traced.
 
 [The list of promises](../audit/promise-list.md#the-independent-list) has its verdicts.
+
+## Version 6, jobs and live data
+A model that wrote none of this code extended the same checker. Its app now submits chains of jobs, sends every turn as a transient output too, notes who leaves and returns, and can check a 9 MiB asset. Its clients lose their records and join afresh.
+The verdicts are model-labelled. The machine was shared, so no limit on time was judged.
+
+| Binary | Faults | Runs | Faults injected | Acknowledged inputs |
+|---|---|---|---|---|
+| `3b93b6a9`, and from halfway `2783c236`, once after a kill and once after SIGTERM | One or several at a time | 2 | 38 | 34,167 |
+| `2783c236`, with jobs and live data | One or several at a time, and in one run any hosts' disks | 3 | 60 | 49,955 |
+| The same with the fixes of O1981 and O1982, before they were committed | Several at a time | 2 | 55 | 17,967 |
+
+Together those had 7,248 effects, 7,625 jobs, 166,677 transient outputs, 105 joinings afresh and 414 terms. There were 29 power cuts, and starts on 41 old, 18 empty and 8 damaged disks. 90 moves, 54 upgrades, 70 closes and 63 restores succeeded, and 29 commands were killed.
+No input was lost, no output was wrong, no effect was applied twice, and each job had one result. These runs never put both stations back, and accepted no loss. `--disks-are-current` was given 9 times, each after a station's or several hosts' disks had been spoilt.
+
+- Two runs were flagged for a `saved_through` of 0. Each such client was joining afresh, and had yet to be given its position, so the checker was wrong.
+- In one of them, a power cut during a restore left a session that had never run, and that the script closed by force. The restore was repeated, and lacked nothing. Whether repeating alone would have cleared it was not tried.
+- Two more runs never began, for a mistake in the script. Two shorter ones on a build from before `2783c236` are not counted, and one of those showed R1980.
+- The new checks were not tested with planted corruptions.
+
+### Aimed runs
+Some of these were on builds from shortly before `2783c236`.
+
+| What was tried | Result |
+|---|---|
+| About 8,000 calls to a server that ignores keys, through some 400 moves, upgrades, failed turns, drains and SIGTERMs | None was repeated, and the app had each true answer |
+| A close during a call, with a move, a kill, a freeze, a restart of every host, a newcomer or a congested client | The app had its answers, and the client its outputs |
+| A close during a call, and a save | [O1981](bugs/o1981-restore-repeats-an-answered-call.md), [O1982](bugs/o1982-earlier-save-lets-a-failed-order-go.md) |
+| Two operators drop 20 events, amid 21 moves and faults | Exactly those 20 were dropped |
+| A close behind a proxy, and then a fault, a drain or a new session of that name | The outputs were kept, except for [O1984](bugs/o1984-station-restart-drops-kept-outputs.md) |
+| Chains of jobs, computed again from their arguments | [R1980](bugs/r1980-job-loses-its-state-untold.md) |
+| A watcher joins while video is running | [O1985](bugs/o1985-late-watcher-gets-a-dependent-frame.md) |
+| Joining afresh after expiry, a revocation, a suspension or a close, and beside a frozen station with an older `open` | As documented |
+| The same, for a client that expired under `3b93b6a9` | O1983: its output 2 had a second value. After a power cut its old process then disputed the log, which stopped the session |
+| Nine sessions with `3b93b6a9`'s SDKs, and its JavaScript client, go through the upgrade | All carried on |
+
+Not tried: jobs in JavaScript or Rust, whether jobs delay turns, that every live input is either sent or reported as dropped, assets near their limit, and the changes to keys and revocations.
