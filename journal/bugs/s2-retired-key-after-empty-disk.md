@@ -101,7 +101,7 @@ Found by a review of the code and the journal. Two hosts were down during `retir
 
 **Cause.** The stations refused those hosts during the handshake. Anybody can end a handshake, so the hosts learnt nothing.
 
-**Fix.** A station calls such a host again from an endpoint that accepts only retired keys, and sends it the stamp of its configuration (`station/src/retirement.rs`).
+**Fix.** A station calls such a host again from an endpoint that accepts only retired keys, and sends it the stamp of its configuration (`cluster/src/retirement.rs`).
 A host that knows the stamp's key as an added one then serves nobody until it has a new credential. Sending the whole configuration would be simpler, but would give it to the retired key's holder.
 Serving the older key's operators only after hearing from a majority or a station was rejected: the holder can pose as a station, and most hosts of a large constellation hear from neither.
 
@@ -142,5 +142,23 @@ A model that had not written the argument read it and the code, and ran nothing.
 
 **It holds for a host that reaches nobody who has seen the retirement.** That host has no message by which to tell, and a time limit on keys would stop every long partition. That form belongs in the fault model.
 
-**More than that is left.** Two hosts that missed the retirement vouch for each other. If they reach exactly one host that has it, and no station, they still serve the retired key: `Admission::is_shut_out` needs two hosts, and only stations send the notice.
-A rule can tell, since that one host could send the same stamp and endorsements, which are believed of a single station. So this form is open. No case shows it yet.
+**More than that was left.** Two hosts that missed the retirement vouch for each other. If they reached exactly one host that had it, and no station, they still served the retired key: a refusal counts only from two hosts, and only stations sent the notice.
+
+## One renewed host is enough
+**Fix.** A host with a valid credential sends the stations' notice (`cluster/src/retirement.rs`), and it is believed of a host whose credential is from a later key.
+- It calls a host that it has dialled and found to claim a retired key.
+- It also calls a host from whose listed address a handshake has failed, once any key is retired. A host dials the next two and only the previous one, so the one that knows may never dial it. And one that missed `add` ends the handshake before it shows its certificate.
+- The second endpoint has the first one's instance number. Otherwise it would be refused as a second process with that credential.
+
+| Option | Outcome |
+|---|---|
+| One refusal shuts a host out | Rejected. A host that missed `add` cannot check who refuses it, so anybody on the path could do that |
+| Believe a notice from any host | Rejected. During a replacement, one stolen credential of the old key could shut out every host that is not renewed |
+| Dial back, and notify only what that finds | Rejected. Two hosts that have each retired some key would dial each other for ever |
+| Dial the previous two hosts | Rejected. It misses a former member of a crew that is no neighbour |
+
+**Cost.** One renewed host can now shut out those that are not renewed, as one station could. Each notice takes a thread, at most 64 at once.
+
+**Left alone.** A host behind address translation is told only by those that dial it. A host that has been told does not pass that on, since its credential is of the retired key.
+
+**Tests.** `from_hosts_that_reach_one_renewed_host_and_no_station` and `from_hosts_that_missed_the_new_key_and_reach_one_renewed_host` saved the session without the fix.

@@ -27,7 +27,7 @@ pub enum Message {
     /// The sender's disk, between the hosts of the first cell. It is answered with `Standing`.
     Disk(DiskId),
     Standing(Box<Standing>),
-    /// A station's `Have`, for a host whose key it has retired. That may know none of the keys since.
+    /// A `Have` for a host whose key the sender has retired. That host may know none of the keys since.
     Retirement(Stamp, Vec<Endorsement>),
 }
 

@@ -79,6 +79,17 @@ impl AddressBook {
         })
     }
 
+    /// The processes that the list or the rule puts at this live address.
+    pub(crate) fn processes_at(&self, live: SocketAddr) -> Vec<ProcessId> {
+        let ruled = self.rule.into_iter().flat_map(|rule| {
+            let processes = (0..rule.count).flat_map(move |host| HostId(host).processes(rule.cells));
+            processes.filter_map(move |it| rule.entry(it))
+        });
+        let plain = |it: SocketAddr| (it.ip().to_canonical(), it.port());
+        let entries = self.hosts.iter().copied().chain(ruled);
+        entries.filter(|it| plain(it.live) == plain(live)).map(|it| it.process()).collect()
+    }
+
     /// An unspecified local address from which every host can be dialled.
     pub fn caller_address(&self) -> SocketAddr {
         if self.hosts.iter().any(|host| host.live.is_ipv6()) {

@@ -69,6 +69,7 @@ pub use parcels::MAX_PARCEL;
 pub use rejection::Rejection;
 pub use shared::Shared;
 pub use statite_sky::{CellId, HostId, ProcessId, SiteId, SiteName, StationId};
+pub use tls::Instance;
 pub use trust::{Invalid, Trust};
 pub use version::Versions;
 pub use waker::Waker;

@@ -38,8 +38,8 @@ impl TimeProvider for FixedTime {
 }
 
 /// Drawn at random by each endpoint, so that two with one credential can be told apart.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Instance(pub u64);
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Instance(pub(crate) u64);
 
 /// What an endpoint says of itself in the handshake. It takes the place of the intermediate certificates, which TLS
 /// carries without reading them.

@@ -1,6 +1,6 @@
 //! TLS's check of a peer's certificate. It accepts just what the standard check does, unless the endpoint
-//! [dials only hosts of a retired authority](Trust::dials_only_retired), or the caller is a station whose issuer a
-//! trusted one has [endorsed](Endorsement).
+//! [dials only hosts of a retired authority](Trust::dials_only_retired), or the caller is a station or a host whose
+//! issuer a trusted one has [endorsed](Endorsement).
 //!
 //! It adds a reason to one kind of failure: a certificate of a retired authority gets the alert for a revoked one. So
 //! its holder can tell that it will never be accepted from meeting a host that has yet to hear of a new key.
@@ -34,13 +34,13 @@ impl<V: ?Sized> Verifier<V> {
         Certificate::parse(certificate).map(|it| self.trust.check_issuer(&it))
     }
 
-    fn is_endorsed_station(&self, certificate: &CertificateDer<'_>, chain: &[CertificateDer<'_>]) -> bool {
-        let station =
-            Certificate::parse(certificate).filter(|it| matches!(it.identity, Identity::Station(_)));
-        station.zip(Extras::among(chain)).is_some_and(|(station, extras)| {
+    fn is_endorsed(&self, certificate: &CertificateDer<'_>, chain: &[CertificateDer<'_>]) -> bool {
+        let caller = Certificate::parse(certificate)
+            .filter(|it| matches!(it.identity, Identity::Station(_) | Identity::Host(_)));
+        caller.zip(Extras::among(chain)).is_some_and(|(caller, extras)| {
             let mut successors = Endorsement::successors(&self.trust.authorities, &extras.endorsements);
             successors.retain(|it| !self.trust.retired.contains(&it.fingerprint()));
-            tls::verify(&successors, &station).is_ok()
+            tls::verify(&successors, &caller).is_ok()
         })
     }
 
@@ -111,7 +111,7 @@ impl ClientCertVerifier for Verifier<dyn ClientCertVerifier> {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         match self.standard.verify_client_cert(own, &[], now) {
-            Err(_) if self.is_endorsed_station(own, chain) => Ok(ClientCertVerified::assertion()),
+            Err(_) if self.is_endorsed(own, chain) => Ok(ClientCertVerified::assertion()),
             verdict => verdict.map_err(|error| self.explain(error, own)),
         }
     }

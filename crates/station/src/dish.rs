@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use statite_admin::{Relayed, StationCall, StationInfo, StationReply};
 use statite_client::LocalStation;
-use statite_cluster::Cluster;
+use statite_cluster::{Cluster, RetirementNotices};
 use statite_net::{
     CellId, Credential, Event, Invalid, Lane, Peer, ProcessId, Rejection, StationId, Waker, wait_any,
 };
@@ -16,7 +16,6 @@ use statite_terminal::Uplink;
 
 use crate::configuration::revoked_at;
 use crate::error::StationError;
-use crate::retirement::RetirementNotices;
 use crate::witness::{Sender, Witness};
 
 const REPORT_REACH_EVERY: Duration = Duration::from_secs(1);
@@ -145,7 +144,7 @@ impl Dish {
             Event::Rejected { host, reason } => {
                 if reason == Rejection::PeerCredential(Invalid::Retired) {
                     let bind = self.bind.or(self.cluster.file.site_binds.get(&self.id.site).copied());
-                    self.notices.send(host, &self.cluster, &self.credential, bind);
+                    self.notices.send(host, &self.cluster, &self.credential, bind, None);
                 }
                 let is_alone = self.uplinks.iter().all(|it| it.endpoint.peers().next().is_none());
                 witness.is_rejected.fetch_or(is_alone, Relaxed);

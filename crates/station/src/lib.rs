@@ -9,7 +9,6 @@ mod dish;
 mod error;
 mod records;
 mod renewal;
-mod retirement;
 mod syncer;
 #[cfg(test)]
 mod tests;

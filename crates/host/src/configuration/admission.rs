@@ -46,7 +46,7 @@ pub(super) struct Admission {
     deadlines: BTreeMap<ProcessId, Instant>,
     /// Peers whose answers show that this host's key or credential is out of date, and when each last answered so.
     refusing: BTreeMap<ProcessId, Instant>,
-    /// A station has said that the key of this host's credential is retired.
+    /// A station or a renewed host has said that the key of this host's credential is retired.
     is_key_retired: bool,
     admits: Admits,
     polled_at: Instant,
@@ -88,7 +88,7 @@ impl Admission {
         self.refusing.contains_key(&peer)
     }
 
-    /// Whether two hosts or a station have shown that this one needs a newer credential or cluster file.
+    /// Whether two hosts or a notice of a retirement have shown that this one needs a newer credential or cluster file.
     pub fn is_shut_out(&self) -> bool {
         self.is_key_retired || are_two_hosts(self.refusing.keys())
     }

@@ -1,5 +1,5 @@
 //! What operators have told this host about changes that take several steps. It is stored before they are answered.
-//! A station's word that a key is retired is kept with it.
+//! A peer's word that a key is retired is kept with it.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +17,7 @@ pub(crate) struct Notices {
     /// A layout that is known to be confirmed, so that the hosts before it no longer count, and its new stations do.
     pub confirmed: Option<LayoutOrigin>,
     removals: Vec<AnnouncedRemoval>,
-    /// The key that a station has said is retired.
+    /// The key that a station or a renewed host has said is retired.
     pub retired: Option<Fingerprint>,
     /// The stations that are being revoked, each with the number of a command's mark.
     #[serde(default)]

@@ -246,6 +246,10 @@ impl Endpoint {
     /// Discards a connection, and tells the owner if messages may have been lost.
     pub(super) fn end(&mut self, handle: ConnectionHandle, why: CloseReason, now: Instant) {
         let &Link { stage, used, .. } = self.links.get(handle);
+        if stage == Stage::Accepting {
+            let from = self.links.get(handle).quic.remote_address();
+            self.note_failed_caller(from, &why);
+        }
         let close_frame = match &why {
             CloseReason::Lost => None,
             CloseReason::Rejected(reason) => reason.close_frame(),

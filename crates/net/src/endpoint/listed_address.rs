@@ -3,6 +3,7 @@
 //! Both call from an address that the book lacks. The host is whichever process answers at the book's address. So each
 //! endpoint names itself in its handshakes by a random number, and a caller from elsewhere is compared with that process.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -15,7 +16,9 @@ use super::review::Verdict;
 use super::timing::{ANSWER_TIMEOUT, RECHECK_ADDRESS_EVERY};
 use crate::identity::Identity;
 use crate::link::Stage;
+use crate::rejection::Rejection;
 use crate::tls::{self, Instance};
+use crate::trust::Invalid;
 use crate::version::Versions;
 
 /// The process that last made a handshake at a host's address in the book.
@@ -58,6 +61,23 @@ impl Endpoint {
         let address = self.address_of(host);
         if route.open.iter().all(|&handle| Some(self.links.get(handle).quic.remote_address()) != address) {
             self.begin_check(host, Instant::now());
+        }
+    }
+
+    /// The hosts from whose addresses a handshake has failed since the last call, as it would if their key were retired.
+    /// Nothing about them has been proved.
+    pub fn take_failed_callers(&mut self) -> BTreeSet<ProcessId> {
+        std::mem::take(&mut self.failed_callers)
+    }
+
+    /// A host that lacks this one's key ends the handshake before it has shown its certificate.
+    pub(super) fn note_failed_caller(&mut self, from: SocketAddr, why: &CloseReason) {
+        let may_be_retired = matches!(
+            why,
+            CloseReason::Rejected(Rejection::Handshake(_) | Rejection::PeerCredential(Invalid::Retired))
+        );
+        if may_be_retired && !self.config.trust.retired.is_empty() {
+            self.failed_callers.extend(self.config.book.processes_at(from));
         }
     }
 

@@ -18,6 +18,7 @@ mod table;
 mod timing;
 mod wait;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -88,6 +89,7 @@ pub struct Endpoint {
     links: Table,
     routes: FxHashMap<Peer, Route>,
     listed: FxHashMap<ProcessId, Listed>,
+    failed_callers: BTreeSet<ProcessId>,
     pending_dials: PendingDials,
     bound_at: Instant,
     /// When connections must next be checked against the time and the trust.
@@ -113,7 +115,8 @@ impl Endpoint {
             return Err(BindError::Mtu(config.mtu));
         }
         let Config { credential, bind: address, .. } = &config;
-        let (identity, instance) = (credential.identity(), Instance(rand::random()));
+        let identity = credential.identity();
+        let instance = config.instance.unwrap_or_else(|| Instance(rand::random()));
         let unusable = |error: Box<_>| BindError::Credential { identity, reason: format!("{error}") };
         let acceptor = match identity {
             Identity::Host(_) => {
@@ -141,6 +144,7 @@ impl Endpoint {
             links: Table::new(Instant::now()),
             routes: FxHashMap::default(),
             listed: FxHashMap::default(),
+            failed_callers: BTreeSet::new(),
             pending_dials: PendingDials::default(),
             bound_at,
             review_at: None,
@@ -174,6 +178,10 @@ impl Endpoint {
     /// The certificate that this endpoint presents, as of the last flush.
     pub fn certificate(&self) -> &Certificate {
         self.config.credential.certificate()
+    }
+
+    pub fn instance(&self) -> Instance {
+        self.instance
     }
 
     pub fn waker(&self) -> Waker {

@@ -3,6 +3,7 @@
 //! Each peer is asked by itself, and has at most one offer in the worker's queue. So a peer that claims a version and
 //! never sends it, or sends nonsense, does not keep another's from being taken.
 
+mod retirement;
 mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use statite_cluster::gossip::{LANE, Message};
-use statite_cluster::{Cluster, ClusterFile, Signed, Stamp};
+use statite_cluster::{Cluster, ClusterFile, RetirementNotices, Signed, Stamp};
 use statite_net::{Authority, CellId, Endorsement, Endpoint, HostId, Invalid, Peer, ProcessId, Rejection};
 use statite_sys::Worker;
 
@@ -62,8 +63,9 @@ pub(crate) struct Gossip {
     unproven_offers: BTreeMap<Peer, Vec<Signed>>,
     /// What is wrong with this host's credential by its own configuration.
     credential_problem: Option<Invalid>,
-    /// The key that a station has said is retired, while this host's configuration still has it.
+    /// The key that a station or a renewed host has said is retired, while this host's configuration still has it.
     reported_retired: Option<Authority>,
+    retirement_notices: RetirementNotices,
     refused_as_duplicate_at: Option<Instant>,
     holds_bulk: bool,
     /// What it last said that it needs.
@@ -112,6 +114,7 @@ impl Gossip {
             credential_problem: configurator.own_credential_problem(),
             reported_retired: Some(cluster.file.authority.clone())
                 .filter(|it| configurator.was_reported_retired(it)),
+            retirement_notices: RetirementNotices::default(),
             refused_as_duplicate_at: None,
             holds_bulk: true,
             logged_need: None,
@@ -212,7 +215,10 @@ impl Gossip {
         }
     }
 
-    pub fn on_rejected(&mut self, host: ProcessId, reason: &Rejection) {
+    pub fn on_rejected(&mut self, host: ProcessId, reason: &Rejection, endpoint: &Endpoint) {
+        if *reason == Rejection::PeerCredential(Invalid::Retired) {
+            self.tell_of_retirement(host, endpoint);
+        }
         if *reason == Rejection::Duplicate {
             self.refused_as_duplicate_at = Some(Instant::now());
         }
@@ -242,9 +248,11 @@ impl Gossip {
                         .post(Mail::Offer { to: from, offer: Message::Offer(configuration.offer()).encode() })
                 });
             }
-            (Message::Have(stamp), _) if is_station => self.on_station_report(from, stamp, &[], endpoint),
-            (Message::Retirement(stamp, chain), _) if is_station => {
-                self.on_station_report(from, stamp, &chain, endpoint)
+            (Message::Have(stamp), _) if is_station => self.on_notice(from, stamp, &[], endpoint),
+            (Message::Retirement(stamp, chain), process)
+                if is_station || process.is_some_and(|it| self.is_renewed(it, endpoint)) =>
+            {
+                self.on_notice(from, stamp, &chain, endpoint)
             }
             (Message::Offer(offer), process) if is_station || process.is_some() => self.on_offer(from, offer),
             (Message::Challenge(asked), _) if from == Peer::Host(asked.from) => {
@@ -259,14 +267,8 @@ impl Gossip {
         }
     }
 
-    /// A station is not waited for, as a host is.
-    fn on_station_report(
-        &mut self,
-        from: Peer,
-        stamp: Stamp,
-        chain: &[Endorsement],
-        endpoint: &mut Endpoint,
-    ) {
+    /// Its sender is not waited for, as a host that reports its version is.
+    fn on_notice(&mut self, from: Peer, stamp: Stamp, chain: &[Endorsement], endpoint: &mut Endpoint) {
         if !self.stamp().may_lack(&stamp) {
             return;
         }
@@ -374,6 +376,9 @@ impl Gossip {
         self.follow_time(now, endpoint);
         self.keep_in_touch(now, endpoint);
         self.poll_catch_up(now, endpoint);
+        for host in endpoint.take_failed_callers() {
+            self.tell_of_retirement(host, endpoint);
+        }
         for (&peer, claim) in &mut self.ahead {
             if claim.ask_at.take_if(|at| *at <= now).is_some() {
                 let _ = endpoint.send(peer, LANE, Message::Want.encode());
