@@ -1,4 +1,4 @@
-Partly fixed. **S901: a confirmed revocation or site can be dropped if every host and station that answers has a disk from before it.** It used to take only one old disk, or two empty ones.
+Partly fixed. **S901: a confirmed revocation or site can be dropped if every host and station that answers has a disk from before it, or if one of its hosts is on an old disk and another has been emptied.** It used to take only one old disk, or two empty ones.
 
 Found by a review of the code and the journal. Two hosts of three confirmed a change while the stations were down. One fell silent, the other lost the change, and a rival `apply` or `retire` then exited with 0.
 A tester who followed up others' leads found that stations which learnt the change later did not hand it on.
@@ -27,19 +27,44 @@ Hosts used to record a confirmation before the stations had been asked, so that 
 A flag on the station's own disk was rejected: an emptied station would lose it, and the stations of `keys new` would never get it.
 The rule about each site's first station stays, since an earlier release's addition names no new stations.
 
+## Emptied and revoked stations
+Found by a second reading, below. One station's copy confirms a change, and a rival took any listed station's answer for proof that it had nothing to pass on. So one old disk was enough if that station had been emptied or revoked.
+
+A station now says whom it *answers for* (`station/src/comparison.rs`): itself, unless its disk is new or its stored configuration damaged, and some revoked stations. A bare majority needs an answer for every station, revoked ones included.
+- A station answers for itself and all revoked ones once more than a bare majority has reported its version. Two of those hosts confirmed any earlier change, so that version has it, and one old disk can no longer hide it.
+- Every host that is not revoked is enough too. Otherwise a cluster of one host, or of three with one revoked, could never change its layout again.
+- A station answers for itself from its addition, or from `--init --new-site`, since it has confirmed nothing before.
+- `revoke station` first learns what a running station has. Once the revocation is confirmed, so is that, and the command has the other stations answer for it. `replaced_stations_forget_a_close` replaces both stations with four hosts of seven, and must go on working.
+
+| Option | Outcome |
+|---|---|
+| Two stations must store a change | Rejected. Two emptied stations then drop it, and a site may have only one |
+| Refuse to revoke a silent station with a bare majority | Rejected. Recoveries wait for that station, just when a host is down too |
+| Wait for every station revoked since the last change of the layout | Rejected. It needs no record, but a revocation that all hosts saw would block a change months later |
+| Name the revoked station in a signed comment, as a new one is | Rejected. Revocations of rival versions are merged, and their comments are not. An emptied station would need a second rule |
+| A flag that marks an emptied disk | Rejected for a file that marks a good one, so that damage and an earlier release's directory are on the safe side |
+
+A station that never has more than a bare majority in range, even in turn, stays in doubt. That matters only while exactly a bare majority answers.
+`--new-site` on a replacement disk is believed. The model has no configuration, so the rule is not in it.
+
 ## What is left
-Only old disks. `the_stations_are_put_back_too` shows it, and is expected to fail: every host and station that answers has a disk from before the change, and all others that have it are silent.
+**An old disk beside an emptied host.** `the_other_host_is_emptied_and_the_stations_are_silent` shows it, and is expected to fail. The emptied host catches up from the old disk and counts again, so more than a bare majority answers, and no station is waited for.
+It takes two hosts' disks, and every station that has the change must be silent or have lost it. A rule could tell, since the host knows that its disk is new: it could count only towards a bare majority until every station has answered. That is not built.
+
+**Only old disks.** `the_stations_are_put_back_too` shows it, and is expected to fail: every host and station that answers has a disk from before the change, and all others that have it are silent.
 Nobody who answers has seen the change, so this looks exactly like a power cut with one dead host, after which commands must work. It takes at least two old disks:
 - A bare majority confirmed it. The host that it shares with the rival's majority, and each counting station that stored it, is on an older disk.
 - A larger majority confirmed it while every station was down. Both hosts that it shares with the rival's are on older disks. Only refusing every confirmation while the stations are down would prevent that, and then dead stations could never be replaced.
 
 ## Cost
 With one host of three down, `apply` and `revoke` exit with 1 unless a station answers. A change of the layout and `retire` are then refused while any station is silent.
+After a station has been emptied, or revoked while silent, they are refused until the third host answers or is revoked. So a dead station cannot be replaced meanwhile, though it can be revoked.
 With one host of three down, a cluster's first stations are put in force, but the command exits with 1.
 
 ## Tests
 The four histories of `retirement_out_of_reach` have no station, so their set-ups now expect status 1. So do the first two of `emptied_host_in_a_majority`, and its third has stations.
 `audit/cases/run S901`. The first `apply` of `station_keeps_a_change_to_itself` would now be refused. So all three hosts take it, and two return on old disks. The demand is the same.
+In `the_station_that_has_it_is_emptied`, `_damaged` and `_revoked`, the rival exited with 0 before their fix. Each then demands that a bare majority can go on once every host has been seen.
 `confirmed_change_is_dropped` repeats its command with the stations that it asks for, or else it would end before its demand.
 
 ## A second reading
@@ -48,6 +73,4 @@ A model that had not written the argument read it and the code, and ran nothing.
 **It holds for disks that are put back.** Nobody who answers differs from a cluster that had a power cut and lost one host. The confirming operator's file has the change, but a rival need not have that file.
 That form belongs in the fault model.
 
-**It does not hold for an emptied or revoked station, so that form stays open.** One station's copy confirms a change, and `stations_missing_beside` takes any listed station's answer for proof that it has nothing to pass on.
-So one old disk is enough: the shared host is put back, the one station that stored the change is emptied or revoked, the other was down at the time, and the second confirming host is silent.
-A rule can tell, since a station knows that its disk is new, and the configuration names a revoked one. It could count as silent until more than a bare majority has answered, much as an emptied host does. No case shows this form yet.
+**It did not hold for an emptied or revoked station.** The argument had said that it takes two old disks, and one was enough. That form is fixed above.

@@ -6,7 +6,9 @@ use std::time::Duration;
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, Stamp, TooFew};
 use statite_net::{CellId, Certificate, HostAddress, ProcessId, StationId};
 
-use super::{Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, Survey, done};
+use super::{
+    Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, StationInfo, Survey, done,
+};
 
 const CATCHING_UP_TIME: Duration = Duration::from_secs(2);
 
@@ -83,14 +85,43 @@ impl Operator {
         !self.quorum().overlaps_twice(hosts, &self.catching_up)
     }
 
-    /// The stations that may have a confirmed change which all of the majority `hosts` lack. They are silent, or have yet
-    /// to pass it on.
+    /// The stations that may have had a confirmed change which all of the majority `hosts` lack. They are silent, have yet
+    /// to pass it on, or have been emptied or revoked.
     pub fn stations_missing_beside(&mut self, hosts: &[ProcessId]) -> Vec<StationId> {
         if !self.is_bare_majority(hosts) {
             return Vec::new();
         }
+        let Cluster { file, sky, .. } = &self.cluster;
+        let stations = Vec::from_iter(file.stations());
+        // The change that removed a site has heard from its stations.
+        let revoked = file.revoked.stations.iter().filter(|it| sky.site_named(&it.site).is_some());
+        let mut missing = BTreeSet::from_iter(stations.iter().chain(revoked).copied());
+        self.within(CATCHING_UP_TIME, |operator| {
+            missing = &missing - &operator.answered_for_by(&stations);
+            missing.is_empty().then_some(())
+        });
+        Vec::from_iter(missing)
+    }
+
+    /// Learns what a station has before it is revoked. Returns the stations that it answers for, itself included.
+    pub fn take_configuration_from(&mut self, station: StationId) -> BTreeSet<StationId> {
+        let heard = self.within(CATCHING_UP_TIME, |operator| {
+            let info = operator.info_of_stations(&[station]).pop()?.ok().filter(|it| !it.is_spreading)?;
+            let relay = *operator.relays.get(&station)?;
+            (!operator.collect_from(&[relay]).is_empty()).then(|| answered_for(station, info))
+        });
+        heard.unwrap_or_default()
+    }
+
+    /// Tells the stations that the change which has just been confirmed has all that `revoked` had.
+    pub fn have_stations_answer_for(&mut self, revoked: BTreeSet<StationId>) {
         let stations = Vec::from_iter(self.cluster.file.stations());
-        self.await_info(&stations, CATCHING_UP_TIME, &StationCall::Info, |it| !it.is_spreading)
+        self.info_after(&stations, &StationCall::AnswerFor(revoked));
+    }
+
+    fn answered_for_by(&mut self, stations: &[StationId]) -> BTreeSet<StationId> {
+        let infos = stations.iter().zip(self.info_of_stations(stations));
+        infos.filter_map(|(&station, info)| Some(answered_for(station, info.ok()?))).flatten().collect()
     }
 
     /// Returns those that have not answered in time.
@@ -289,5 +320,13 @@ impl Operator {
         self.net.set_cluster(book, cluster.file.trust());
         self.endpoint.flush();
         self.cluster = cluster;
+    }
+}
+
+/// The stations that, by the answer of `station`, have had no confirmed change which its relay lacks.
+fn answered_for(station: StationId, info: StationInfo) -> BTreeSet<StationId> {
+    match info.answers_for {
+        Some(revoked) if !info.is_spreading => revoked.into_iter().chain([station]).collect(),
+        _ => BTreeSet::new(),
     }
 }

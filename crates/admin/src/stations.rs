@@ -30,6 +30,8 @@ pub enum StationCall {
     /// The station is being added, so its directory is the only one that it has had. Answered with `Info`.
     Init,
     Departure(Departure),
+    /// What these revoked stations had is confirmed without them. Answered with `Info`.
+    AnswerFor(BTreeSet<StationId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +59,8 @@ pub struct StationInfo {
     pub is_duplicated: bool,
     /// It has found damage in its records, and no operator has deleted the damaged file yet.
     pub has_kept_damage: bool,
+    /// The revoked stations that had no confirmed change which is now lost. `None` if it may have lost one itself.
+    pub answers_for: Option<BTreeSet<StationId>>,
 }
 
 /// A call or a reply between the host and the station.

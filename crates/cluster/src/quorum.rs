@@ -96,6 +96,14 @@ impl Quorum {
         })
     }
 
+    /// Whether `present` overlap every majority twice, or lack only `revoked` hosts, which can pass nothing on.
+    pub fn needs_no_station(&self, present: &BTreeSet<HostId>, revoked: &BTreeSet<HostId>) -> bool {
+        [&self.current].into_iter().chain(&self.former).all(|hosts| {
+            hosts.keys().filter(|it| present.contains(it)).count() > hosts.len().div_ceil(2)
+                || hosts.keys().all(|it| present.contains(it) || revoked.contains(it))
+        })
+    }
+
     /// Whether `host` has every confirmed change that any other still has, given all that `peers` have. Each comes with
     /// whether it counts itself. Every majority includes one of any half of the hosts.
     pub fn has_caught_up(&self, host: HostId, peers: &BTreeMap<HostId, bool>) -> bool {
@@ -194,6 +202,17 @@ mod tests {
         };
         assert!(suffice(3, 3) && suffice(4, 3) && suffice(5, 4));
         assert!(!suffice(3, 2) && !suffice(4, 2) && !suffice(5, 3));
+    }
+
+    #[test]
+    fn a_lost_station_is_made_up_for_by_more_than_a_bare_majority_or_by_all_who_can_answer() {
+        let suffice = |hosts: u32, present: u32, revoked: &[u32]| {
+            let revoked = revoked.iter().copied().map(HostId).collect();
+            let quorum = Quorum::of(&book(&Vec::from_iter(0..hosts)));
+            quorum.needs_no_station(&(0..present).map(HostId).collect(), &revoked)
+        };
+        assert!(suffice(5, 4, &[]) && suffice(1, 1, &[]) && suffice(3, 2, &[2]));
+        assert!(!suffice(3, 2, &[]) && !suffice(5, 3, &[4]));
     }
 
     #[test]

@@ -11,6 +11,7 @@ use statite_cluster::gossip::Message;
 use statite_cluster::{Cluster, Configuration, FileError, replace_file};
 use statite_net::{Credential, Invalid, SiteName};
 
+use crate::comparison;
 use crate::directory::{Directory, RECORDS_LOST};
 use crate::witness::Witness;
 
@@ -19,6 +20,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) fn recall(directory: &Directory, cluster: &Cluster) -> Cluster {
     let path = directory.path.join(FILE);
+    // Damage has cost as much as an empty disk.
+    if cluster.configuration.try_recall_from(&path).is_err()
+        && let Err(error) = directory.set_flag(comparison::FILE, false)
+    {
+        tracing::warn!(%error, "cannot record that the stored configuration is lost");
+    }
     if let Err(problem) = cluster.update(|known| Ok(known.recall_from(&path))) {
         tracing::warn!(%problem, "ignored the stored configuration");
     }
@@ -72,6 +79,7 @@ pub(crate) fn keep(witness: &Witness, directory: &Directory, cluster: &Cluster) 
     while witness.is_running_after(LOOK_EVERY) {
         witness.set_kept_damage(directory.has_kept_damage());
         let initialization = witness.initialization_to_store();
+        witness.answers_for.store(directory);
         // First, or a new site's stations could restart as ones that were emptied.
         if !witness.has_lost_records()
             && let Err(failure) = directory.set_flag(RECORDS_LOST, false)

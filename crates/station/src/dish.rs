@@ -14,6 +14,7 @@ use statite_protocol::{Initialization, StationAction, StationInput, wire};
 use statite_sys::{Slices, prefer};
 use statite_terminal::Uplink;
 
+use crate::comparison::Comparison;
 use crate::configuration::revoked_at;
 use crate::error::StationError;
 use crate::witness::{Sender, Witness};
@@ -28,6 +29,8 @@ pub(crate) struct Dish {
     /// By cell. That of a cell which has been removed stays, and has nobody to dial.
     uplinks: Vec<Uplink>,
     notices: RetirementNotices,
+    /// Until enough hosts have reported the present version.
+    comparison: Option<Comparison>,
     /// When the state machine is next told which hosts are connected.
     report_reach_at: Instant,
 }
@@ -46,6 +49,7 @@ impl Dish {
             bind,
             uplinks: Vec::new(),
             notices: RetirementNotices::default(),
+            comparison: None,
             report_reach_at: Instant::now(),
         };
         dish.take_configuration().map(|()| dish)
@@ -72,8 +76,17 @@ impl Dish {
                 inputs.extend(events.drain(..).filter_map(|event| self.on_event(cell, event, witness)));
             }
             inputs.extend(self.reach_if_due());
+            self.compare_versions(witness);
         }
         Ok(())
+    }
+
+    fn compare_versions(&mut self, witness: &Witness) {
+        let (reported, revoked) = (self.uplinks[0].reported(), &self.cluster.file.revoked);
+        if self.comparison.take_if(|it| it.take(reported, &revoked.hosts)).is_some() {
+            witness.answers_for.include_itself();
+            witness.answers_for.include(&revoked.stations);
+        }
     }
 
     fn configuration(&self) -> [StationInput<Sender>; 2] {
@@ -126,6 +139,9 @@ impl Dish {
                         // The operator's configuration may be older than the station's.
                         let is_listed = self.cluster.file.book.stations.contains(&self.id);
                         let word = if is_listed { Initialization::Done } else { Initialization::FirstDisk };
+                        if !is_listed {
+                            witness.answers_for.include_itself();
+                        }
                         let is_initialized = *witness.stored_initialization.lock() == word;
                         let info = StationInfo { is_initialized, ..self.info(witness, from.process) };
                         self.reply(from, StationReply::Info(info));
@@ -133,6 +149,11 @@ impl Dish {
                     }
                     StationCall::Departure(departure) => {
                         self.reply(from, StationReply::IsLeaving(witness.departures.answer(departure)));
+                        None
+                    }
+                    StationCall::AnswerFor(revoked) => {
+                        witness.answers_for.include(&revoked);
+                        self.reply(from, StationReply::Info(self.info(witness, from.process)));
                         None
                     }
                     StationCall::Info => {
@@ -188,6 +209,7 @@ impl Dish {
             readiness: witness.readiness(),
             is_duplicated: false,
             has_kept_damage: witness.has_kept_damage(),
+            answers_for: witness.answers_for.get(),
         }
     }
 
@@ -210,6 +232,7 @@ impl Dish {
     }
 
     fn take_configuration(&mut self) -> Result<(), StationError> {
+        self.comparison = Some(Comparison::with(&self.cluster));
         let Self { id, cluster, credential, bind, uplinks, .. } = self;
         if !cluster.file.stations().any(|listed| listed == *id) {
             tracing::warn!(

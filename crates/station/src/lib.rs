@@ -2,6 +2,7 @@
 //!
 //! One thread talks to the hosts in range (`dish`), and another syncs the disk (`syncer`). They meet in the [`Witness`].
 
+mod comparison;
 mod configuration;
 mod departures;
 mod directory;
@@ -23,6 +24,7 @@ use statite_cluster::Cluster;
 use statite_net::{Credential, Identity, StationId};
 use statite_protocol::Initialization;
 
+use crate::comparison::AnswersFor;
 use crate::directory::{Directory, RECORDS_LOST};
 use crate::dish::Dish;
 pub use crate::error::StationError;
@@ -65,6 +67,11 @@ impl Station {
             }
             directory.set_flag(RECORDS_LOST, !is_site_new)?;
         }
+        if is_site_new {
+            let answers_for = AnswersFor::default();
+            answers_for.include_itself();
+            answers_for.store(&directory);
+        }
         directory.set_initialization(if is_site_new {
             Initialization::OfNewSite
         } else {
@@ -96,6 +103,7 @@ impl Station {
             station.witness.begin_without_records(cluster.sky.look_back());
         }
         station.witness.departures.load(&directory)?;
+        station.witness.answers_for.load(&directory);
         let for_syncer = directory.clone();
         station.spawn("station-sync", move |witness| syncer::run(witness, &for_syncer))?;
         station.spawn("station-dish", move |witness| dish.run(witness))?;

@@ -14,6 +14,7 @@ use statite_protocol::{
     Initialization, SessionId, Station, StationAction, StationInput, StationReadiness, Ticket, Time,
 };
 
+use crate::comparison::AnswersFor;
 use crate::departures::Departures;
 use crate::error::StationError;
 use crate::records::{RecordFile, Records};
@@ -48,6 +49,7 @@ pub struct Witness {
     /// The version that a restart would keep. Operators are told of no later one, since they count it as a copy.
     pub(crate) stored_configuration: parking_lot::Mutex<Stamp>,
     pub(crate) departures: Departures,
+    pub(crate) answers_for: AnswersFor,
 }
 
 struct State {
@@ -92,6 +94,7 @@ impl Witness {
             is_rejected: false.into(),
             stored_initialization: Initialization::Done.into(),
             departures: Departures::default(),
+            answers_for: AnswersFor::default(),
         }
     }
 

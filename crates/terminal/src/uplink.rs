@@ -131,6 +131,10 @@ impl Uplink {
         self.spread_version(stamp);
     }
 
+    pub fn reported(&self) -> &BTreeMap<HostId, Stamp> {
+        &self.reported
+    }
+
     /// Whether `host` may lack a version that it is to be given.
     pub fn is_spreading_to(&self, host: HostId) -> bool {
         self.reported.get(&host).is_none_or(|theirs| {

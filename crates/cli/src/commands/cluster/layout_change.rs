@@ -124,9 +124,9 @@ pub fn require_stations(operator: &mut Operator, hosts: &[ProcessId]) -> Result<
     let silent = operator.stations_missing_beside(hosts);
     ensure!(
         silent.is_empty(),
-        "nothing was changed, because only a bare majority of the hosts answers, and these silent stations may have a \
-         confirmed change that those lack: {}. Try again when they answer and have passed on their configuration, or \
-         when one more host answers. Revoke any that is gone for good",
+        "nothing was changed, because only a bare majority of the hosts answers, and these stations may have had a \
+         confirmed change that those lack: {}. Start any that is silent. For one that has been emptied or revoked, one \
+         more host must answer: start a machine in a dead host's place, or revoke the hosts that are gone for good",
         list(&silent)
     );
     Ok(())

@@ -65,6 +65,7 @@ pub struct StationArgs {
 pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<ExitCode> {
     let mut change = Change::begin_with_layout_kept(out, key)?;
     let (mut revoked, mut barred, mut discards_at) = (Revoked::default(), None, None);
+    let mut heard_stations = BTreeSet::new();
     match target {
         Target::Client { session, number } => {
             let session = session.parse().or_else(|_| change.operator.find(&session).map(|it| it.id()));
@@ -84,7 +85,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
             );
             if !file.revoked.stations.contains(&station) {
                 let hosts = Vec::from_iter(change.everybody().into_iter().filter(|it| it.cell.is_first()));
-                ensure_station_may_go(&mut change.operator, &hosts, &args)?;
+                if ensure_station_may_go(&mut change.operator, &hosts, &args)? {
+                    heard_stations = change.operator.take_configuration_from(station);
+                }
             }
             revoked.stations.insert(station);
             discards_at = args.discard_records.then_some(station.site);
@@ -100,6 +103,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
         if is_new { change.amend(|file| _ = file.revoked.extend(&revoked))? } else { change.repeat() };
     outcome.require_majority(&change.operator);
     change.tell_stations_if_confirmed(&mut outcome);
+    if outcome.is_success() && !heard_stations.is_empty() {
+        change.operator.have_stations_answer_for(heard_stations);
+    }
     if let Some(site) = discards_at {
         change.operator.discard_lost_records(site);
     }
@@ -118,8 +124,9 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
     Ok(exit::verdict(outcome.is_success()))
 }
 
-/// Stations alone know of a close by force or a takeover while the session's crew is out of reach.
-fn ensure_station_may_go(operator: &mut Operator, hosts: &[ProcessId], args: &StationArgs) -> Result<()> {
+/// Stations alone know of a close by force or a takeover while the session's crew is out of reach. Returns whether the
+/// station is running.
+fn ensure_station_may_go(operator: &mut Operator, hosts: &[ProcessId], args: &StationArgs) -> Result<bool> {
     let station = args.station;
     let is_last = operator.stations_at(station.site) == [station];
     ensure!(
@@ -157,12 +164,12 @@ fn ensure_station_may_go(operator: &mut Operator, hosts: &[ProcessId], args: &St
         );
     }
     if is_last {
-        return Ok(());
+        return Ok(is_running);
     }
     let marks = operator.mark_on_hosts(hosts, station, mark);
     let others = operator.stations_beside(station, &marks);
     if others.is_any_staying() && (args.discard_records || operator.are_records_kept(station, &others)) {
-        return Ok(());
+        return Ok(is_running);
     }
     unmark(operator);
     operator.unmark_on_hosts(hosts, station, mark);
