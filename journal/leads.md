@@ -98,3 +98,6 @@ By reading, unless it says otherwise:
 - A module that was built with an earlier SDK still leaves an import's data in its memory (T1814).
 - T1807's fix was tried only with a stand-in for Firefox, and the console's column for jobs was never seen in a browser.
 - `member/mod.rs`, `source/pipeline.rs` and `membrane/src/wasm.rs` have over 600 lines each.
+- Most of a left-behind crew's tombstones count as proof of a forced close. [O915](bugs/o915-upgrade-ends-a-reopened-session.md) and [O1542](bugs/o1542-emptied-stations-miss-a-set-crew.md) list what their fixes leave.
+- An effect that succeeds only after a save was made is called again by a restore, under its key.
+- Seen once: a power cut during a restore left a session that had never run.

@@ -189,3 +189,9 @@ A model that had written none of them compared old and new, by reading alone. It
 
 The same reader compared `migrate/src/v5` with the types of `3b93b6a9`, field by field, and found no difference in their bytes. The types of entries, summaries and stations' records have gained only last variants, and old logs have the same digests.
 One default was wrong for old data: a client that an earlier release removed has no record of where its outputs ended, so it would get the same numbers again if it joined afresh.
+
+A model that had not written them also compared these later changes:
+
+- O915's `they_return_after_the_loss_was_accepted_again` now expects status 1 when three hosts of five add the first stations. That is its set-up, and its demand and waits are unchanged.
+- `a_restored_app_is_given_the_answers_that_came_during_the_close` demands no repeat where it demanded three, and O40 has a second case for the history that its first no longer makes.
+- The oracle counts the new `Note::Succeeded` with `Note::Answered`, whose place it takes.
