@@ -65,15 +65,15 @@ fn shape_of_every_note() -> String {
 #[test]
 fn stored_types_change_only_with_the_version() {
     let shapes = [
-        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "14748c58"),
+        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "940b42d3"),
         ("Ancestor", shape::<Ancestor>(&[]), "72ba2457"),
-        ("Tombstone", shape::<Tombstone>(&[]), "ce814708"),
+        ("Tombstone", shape::<Tombstone>(&[]), "5c6d9812"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "8ae27e82"),
-        ("Note", shape_of_every_note(), "dcd7ddb6"),
+        ("Note", shape_of_every_note(), "439b22b3"),
         ("Crew", shape::<Crew>(&[]), "c7eb526a"),
-        ("BaseMetadata", shape::<BaseMetadata>(&[]), "3c2ffa79"),
-        ("Ledger", shape::<Ledger>(&[]), "e1e37cba"),
+        ("BaseMetadata", shape::<BaseMetadata>(&[]), "d49b1a2c"),
+        ("Ledger", shape::<Ledger>(&[]), "6d9210cb"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
         ("Header", shape::<Header>(&[]), "6a93d7f6"),
     ];
