@@ -109,6 +109,25 @@ def through_failed_turns() -> None:
     demand(len(jobs.settled(client)) == 4, "a turn that failed has submitted a job")
 
 
+@case("O1962", cores=2)
+def a_failed_turn_fails_no_job_that_is_running() -> None:
+    """The fence waits for a sync, by when the old source's worker has stopped and it has no new copy yet."""
+    cluster = Cluster(start=False)
+    shims = (str(machine.library(name)) for name in ("sync_takes_time", "hung_reads"))
+    cluster.environment = {"LD_PRELOAD": " ".join(shims), "SYNC_MS": "40"}
+    cluster.start(*cluster.hosts, *cluster.terminals)
+    session, client = cluster.serve("clumsy", jobs.app())
+    client.must_be_served(jobs.request("n", "K", 4000))
+    first = source_of(cluster, session)
+    wait_for(lambda: cluster.metric(first, 'statite_job_seconds_total{purpose="result"}'), "the job to run")
+    hang = cluster.data(first) / "bases.hung"
+    hang.touch()
+    client.must_be_served(jobs.request("v", "X"))
+    hang.unlink()
+    ended = jobs.settled(client)
+    demand([each.status for each in ended] == [jobs.DONE], f"the job ended with {ended}")
+
+
 def suspend_on_a_result() -> tuple[Cluster, str, Client]:
     """The turn of job 2's result traps in this version of the app."""
     cluster = Cluster()

@@ -62,6 +62,10 @@ impl Supervisor {
             match order {
                 Ok(order) => {
                     let progress = self.carry_out(order);
+                    // A job that was cut short has not failed, and whoever is the source next runs it again.
+                    if self.is_stopped() {
+                        return;
+                    }
                     self.report(self.instance.as_ref().map_or(0, |it| it.status.memory.bytes()), progress);
                 }
                 Err(RecvTimeoutError::Timeout) => {}
