@@ -1,6 +1,6 @@
 //! Which files get into a bundle.
 
-use std::{fs, os::unix::fs::symlink, os::unix::net::UnixListener, path::Path};
+use std::{fs, os::unix::fs::symlink, os::unix::net::UnixListener, path::Path, time::Duration};
 
 use statite_membrane::{Assets, Bundle, BundleError, Engine, Manifest, Program, Reason};
 
@@ -84,4 +84,20 @@ fn large_assets_come_back_from_their_parts_and_are_read_once() {
     assert!(*first.assets() == assets && *second.assets() == assets);
     drop((first, second));
     assert_eq!(decoded().asset_bytes_to_load(), (16 << 20) + 78, "nothing keeps them in memory");
+}
+
+#[test]
+fn large_assets_outlast_their_last_user_however_long_that_had_them() {
+    let manifest = Manifest::parse("name = 'a'\nmodule = 'a'").unwrap();
+    let module = wat::parse_str(r#"(module (memory 1) (func (export "statite_input") (param i32 i32)))"#);
+    let assets = Assets::from([("model".into(), vec![7; 9 << 20].into())]);
+    let bundle = Bundle::new(&manifest, &module.unwrap(), &assets).unwrap();
+    let is_kept = || Program::in_memory(bundle.hash(), Engine::Winch).is_some();
+
+    let program = Program::load(&bundle, Engine::Winch).unwrap();
+    Program::forget_large_assets(Duration::ZERO);
+    drop(program);
+    assert!(is_kept());
+    Program::forget_large_assets(Duration::ZERO);
+    assert!(!is_kept());
 }
