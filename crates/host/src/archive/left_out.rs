@@ -1,16 +1,17 @@
 //! Saves that a host makes on its own disk, of what a recovery has left out. Only an operator deletes them.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use statite_membrane::{Bundle, PartHash};
 use statite_protocol::{Index, Input, LeftOut, Position, SessionSpec};
-use statite_store::{Bases, Log};
+use statite_store::{Bases, Bundles, Log};
 use statite_sys::Worker;
 
-use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, linked_file, part_files, upgrade_file};
+use super::{Archive, ArchiveError, BASE, BUNDLE, LOG, Saved, linked_file, upgrade_file};
 use crate::dependencies::Dependencies;
 
 /// Within the base directory.
@@ -85,16 +86,19 @@ impl Archive {
         let first = self.base_bundle(&it.spec, it.start).ok();
         let upgrades = it.bundles.iter().filter(|&&hash| it.bundles.len() > 1 || Some(hash) != first);
         let bundles = upgrades.map(|&hash| (upgrade_file(hash), hash));
-        let mut copy = |name: String, hash| match host.bundles.get(&hash) {
-            Ok(Some(bytes)) => self.write(&name, &bytes).inspect(|()| files.push(name)).map(|()| Some(bytes)),
-            Ok(None) => Ok(None),
-            Err(_) => self.link(&linked_file(hash), |to| host.bundles.link(&hash, to)).map(|()| None),
-        };
-        let mut parts = BTreeMap::new();
+        let mut parts = BTreeSet::new();
         for (name, hash) in bundles.chain(first.map(|hash| (BUNDLE.into(), hash))) {
-            parts.extend(copy(name, hash)?.into_iter().flat_map(part_files));
+            match host.bundles.get(&hash) {
+                Ok(Some(bundle)) => {
+                    self.write(&name, &bundle)?;
+                    files.push(name);
+                    parts.extend(Bundle::decode(bundle).iter().flat_map(Bundle::parts));
+                }
+                Ok(None) => {}
+                Err(_) => self.link(&linked_file(hash), |to| host.bundles.link(&hash, to))?,
+            }
         }
-        parts.into_iter().try_for_each(|(name, hash)| copy(name, hash).map(drop))?;
+        self.link_parts(parts, &host.bundles)?;
         let saved = Saved {
             spec: SessionSpec::clone(&it.spec),
             host: host.host,
@@ -116,6 +120,18 @@ impl Archive {
             link(&path).map_err(self.failed(name))?;
         }
         self.sync(name).and_then(|()| self.sync("."))
+    }
+
+    /// Large assets are never copied. One outage can leave out entries of every session, and many may share 2 GiB.
+    fn link_parts(&self, parts: BTreeSet<PartHash>, bundles: &Bundles) -> Result<(), ArchiveError> {
+        let mut linked = Vec::new();
+        for (hash, name) in parts.into_iter().map(|hash| (hash, linked_file(hash))) {
+            match bundles.link(&hash, &self.directory.join(&name)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                outcome => linked.push(outcome.map_err(self.failed(&name)).map(|()| name)?),
+            }
+        }
+        linked.iter().map(String::as_str).chain(["."]).try_for_each(|name| self.sync(name))
     }
 
     fn copy_own_log(&self, it: &LeftOut, log: &Log) -> Result<(), ArchiveError> {

@@ -54,7 +54,7 @@ fn part_files(bundle: Bytes) -> Vec<(String, PartHash)> {
     Bundle::decode(bundle).iter().flat_map(Bundle::parts).map(|part| (part_file(part), part)).collect()
 }
 
-/// A second name for a host's own file of a bundle or of a part, which it could not read when it made the save.
+/// A second name for a host's own file of a part, or of a bundle that it could not read when it made the save.
 fn linked_file(bundle: BundleHash) -> String {
     format!("{}.linked.bundle", blake3::Hash::from(bundle))
 }
