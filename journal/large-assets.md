@@ -30,6 +30,7 @@ The host says which parts it lacks, in answer to the bundle, and takes the bundl
 | **Read all of it when the first copy is built** | Chosen. Reads cannot fail or wait, no host call changed, and a running host can write a lost part back. It costs each of a crew's hosts the assets' size, even one that never reads them |
 
 That memory is charged to the host once. The cache of eight compiled programs would have pinned 16 GiB, so a program with large assets leaves it after a minute, or at once if another app needs the room.
+That minute first counted from the last time that the program was asked for. An upgrade whose followers took longer to fetch their assets would have had its source compile the app again in the middle of a turn, so it now counts from the last use.
 
 ## At the limit
 
@@ -48,7 +49,7 @@ This was first built in [commit `b38d524f`](unreleased/README.md), and the figur
 
 - A part is fetched as a bundle is: a peer that sends nothing for 2 s is asked again last. That peer also goes last for the app's other parts, or 512 parts would each wait for it.
 - A read that fails for want of file descriptors or memory does not make a part count as lost.
-- A save of what a recovery left out links a part that it cannot read, as it does a bundle. If it cannot read the bundle, it does not know the parts, and they must come from the app's own files.
+- A save of what a recovery left out links the parts ([H1961](bugs/h1961-left-out-saves-copy-assets.md)). If it cannot read the bundle, it does not know the parts, and they must come from the app's own files.
 - Room for assets allows for what upgrades have borrowed ([T903](bugs/t903-upgrade-passes-the-memory-limit.md)).
 
 Keeping a deployed app on only 16 hosts was left behind.
@@ -57,6 +58,6 @@ Keeping a deployed app on only 16 hosts was left behind.
 
 - `statite deploy` sends every part to every host: 3.4 TB for 2 GiB and 1,600 hosts. `session create --app DIRECTORY` sends it to three. Hosts could pass a deployment on.
 - Parts go before bases to the same host, and placement books no capacity for them. They are not striped over thin links.
-- Admission does not know the assets' size. A host with no room accepts, fails to build its copy, and is then replaced.
+- Admission does not know the assets' size. A host with no room in its memory or [on its disk](bugs/h1960-assets-fill-every-disk.md) accepts, fails to build its copy, and is then replaced.
 - Each cell of a host has its own copy.
 - A save that fails part-way copies the assets again.

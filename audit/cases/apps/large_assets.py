@@ -3,9 +3,10 @@
 import json
 import os
 import random
+import shutil
 import struct
 
-from harness import Cluster, apps, case, demand, machine, wait, wait_for
+from harness import Cluster, apps, case, demand, disks, histories, machine, wait, wait_for
 from harness.cluster import sky_of
 
 # Set it to 2047 to try the limit.
@@ -109,6 +110,71 @@ def are_copied_to_founders_that_missed_the_deployment():
     for path in files(cluster, 0) + files(cluster, 1)[:2] + files(cluster, 2)[2:]:
         path.unlink()
     must_read(cluster.serve("s", app)[1], model, "on such founders")
+
+
+def demand_room(cluster, *hosts):
+    """Watches for longer than a host leaves between its checks for missing files."""
+    least = lambda: min(shutil.disk_usage(cluster.data(host) / "bases").free >> 20 for host in hosts)
+    demand(not wait(lambda: least() < 50, 7, 0.2), f"the assets left {least()} MiB of 100")
+    demand(all(cluster.page(host, "health")[0] == 200 for host in hosts), "a host is unhealthy")
+
+
+@case("H1960", seconds=15, cores=1)
+def are_not_deployed_to_a_disk_that_they_would_fill():
+    cluster = Cluster(start=False)
+    for host in cluster.hosts:
+        machine.mount(cluster.data(host) / "bases", 100)
+    cluster.start(*cluster.hosts, "t0")
+    deploy = cluster.attempt("deploy", reader(os.urandom(92 << 20)))
+    demand_room(cluster, *cluster.hosts)
+    demand(deploy.status != 0 and "cannot spare 92 MiB" in deploy.text, f"it said {deploy.text}")
+    model = os.urandom(66 << 20)
+    must_read(cluster.serve("fits", reader(model))[1], model, "on disks that have room for it")
+
+
+@case("H1960", seconds=20, cores=1)
+def are_not_fetched_to_a_disk_that_they_would_fill():
+    cluster, model = Cluster(), os.urandom(92 << 20)
+    _, client = cluster.serve("s", reader(model))
+    cluster.kill(2)
+    cluster.empty(2)
+    machine.mount(cluster.data(2) / "bases", 100)
+    cluster.start(2)
+    wait_for(lambda: files(cluster, 2), "the emptied host to fetch the bundle")
+    demand_room(cluster, 2)
+    demand("cannot spare 92 MiB" in cluster.log(2), "the host does not say why it has no copy")
+    must_read(client, model, "beside a host that has no room")
+
+
+@case("H1961", seconds=20, cores=1)
+def are_not_copied_for_what_a_recovery_leaves_out():
+    old, real = (0, 1, 2), (3, 4, 5)
+    cluster, model = Cluster(6), os.urandom(9 << 20)
+    histories.drain(cluster, real)
+    session, client = cluster.serve("s", reader(model))
+    must_read(client, model, "at first")
+    histories.back_up_and_move(cluster, session, real)
+    must_read(client, model, "after the move")
+    client.leave()
+    cluster.kill(*cluster.hosts)
+    disks.put_back(cluster, *old)
+    cluster.start(*old)
+    wait_for(lambda: "an operator" in (cluster.show(session).get("waits_for") or ""), "the old crew to stop", 0.3)
+    cluster.operate("session", "resume", session, "--accept-loss")
+    cluster.client(session, 1).must_be_served()
+    cluster.start(*real)
+
+    saves = lambda: [path for host in real for path in cluster.data(host).glob("bases/left-out/*/session.summary")]
+    save = wait_for(saves, "the later crew to save its entries")[0].parent
+    own = sum(stat.st_size for stat in map(os.stat, save.iterdir()) if stat.st_nlink == 1)
+    demand(own < 4 << 20, f"the save takes {own >> 20} MiB more of the disk")
+
+    cluster.kill(*cluster.hosts)
+    for host in cluster.hosts:
+        for path in files(cluster, host):
+            path.unlink()
+    replay = machine.attempt("replay", save)
+    demand(replay.status == 0, f"the save did not outlast the app: {replay.text}")
 
 
 @case("assets", seconds=1)

@@ -17,7 +17,7 @@ use statite_sys::Worker;
 
 pub(crate) use self::ahead::Hint;
 use self::ahead::Lookahead;
-pub(crate) use self::find::{lacking_parts, load, read, read_file, read_whole};
+pub(crate) use self::find::{load, parts_to_store, read, read_file, read_whole};
 pub(crate) use self::preparer::Preparer;
 use self::scrubber::{Scrubber, Stored};
 use crate::dependencies::Dependencies;

@@ -122,3 +122,13 @@ fn only_a_hosts_own_whole_code_is_taken_from_its_disk() {
     Verdicts::kept_in(directory.path(), [1; 32]).load(&app, Engine::Winch).unwrap();
     assert_eq!(fs::metadata(path(&app)).unwrap().modified().unwrap(), SystemTime::UNIX_EPOCH);
 }
+
+#[test]
+fn code_is_not_kept_on_a_disk_that_cannot_spare_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let app = module(&format!(r#"(data "{}")"#, "c".repeat(128 << 10)), "");
+    let verdicts = Verdicts::kept_in(directory.path(), [0; 32]).within_room(|_| false);
+    assert!(verdicts.compile_ahead(&app, Engine::Winch).unwrap_err().contains("cannot store"));
+    verdicts.load(&app, Engine::Winch).unwrap();
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}

@@ -92,9 +92,9 @@ impl Bundles {
         Ok(wanted)
     }
 
-    /// Whether so many bytes would leave the disk as much room again, and keep it far from its warning.
+    /// Whether the disk could take so many more bytes, and stay far from its warning.
     pub fn can_spare(&self, bytes: u64) -> bool {
-        let wanted = 2 * bytes + wanted_room(&*self.disk, &self.directory, true);
+        let wanted = bytes + wanted_room(&*self.disk, &self.directory, true);
         self.disk.room(&self.directory).is_none_or(|room| room >= wanted)
     }
 

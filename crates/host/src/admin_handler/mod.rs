@@ -158,7 +158,7 @@ impl AdminWorker {
 
     fn put_bundle(&self, bytes: Bytes) -> Result<Reply, String> {
         let bundle = Bundle::decode(bytes).map_err(|error| error.to_string())?;
-        let lacking = bundles::lacking_parts(&self.bundles, &bundle)?;
+        let lacking = bundles::parts_to_store(&self.bundles, &bundle)?;
         if !lacking.is_empty() {
             return Ok(Reply::LacksParts(lacking));
         }

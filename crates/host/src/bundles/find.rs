@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use statite_membrane::{Bundle, PartHash, Program};
+use statite_membrane::{Bundle, PART_BYTES, PartHash, Program};
 use statite_protocol::{BundleHash, HostId};
 use statite_store::Bundles;
 
@@ -32,8 +32,19 @@ pub(crate) fn read_file(bundles: &Bundles, hash: &[u8; 32]) -> Option<Bytes> {
     bundles.get(hash).inspect_err(|error| tracing::warn!(%error, "cannot read a bundle")).ok()?
 }
 
-pub(crate) fn lacking_parts(bundles: &Bundles, bundle: &Bundle) -> Result<Vec<PartHash>, String> {
+fn lacking_parts(bundles: &Bundles, bundle: &Bundle) -> Result<Vec<PartHash>, String> {
     bundles.lacking(bundle.parts()).map_err(|error| format!("cannot list the bundles: {error}"))
+}
+
+/// The parts that the disk lacks, unless they would fill it. Every session would then leave this host, and they would fill
+/// the next. As much as any bundle may take is never refused, so that even a disk that is short of room is repaired.
+pub(crate) fn parts_to_store(bundles: &Bundles, bundle: &Bundle) -> Result<Vec<PartHash>, String> {
+    let lacking = lacking_parts(bundles, bundle)?;
+    let bytes = lacking.len() * PART_BYTES;
+    if bytes > Bundle::MAX_BYTES && !bundles.can_spare(bytes as u64) {
+        return Err(format!("the bases' disk cannot spare {} MiB for the app's assets", bytes >> 20));
+    }
+    Ok(lacking)
 }
 
 /// Finds the app and compiles it. All of it is on the disk afterwards.
@@ -54,8 +65,9 @@ pub(crate) fn load(
 pub(super) fn fetch(host: &Dependencies, hash: BundleHash, holders: &[HostId]) -> Result<(), String> {
     let finder = Finder::new(host, holders.iter().copied());
     let bundle = finder.bundle(hash)?;
-    let lacking_bytes = lacking_parts(&host.bundles, &bundle)?.len() * statite_membrane::PART_BYTES;
-    if !host.bundles.can_spare(lacking_bytes as u64) {
+    let lacking_bytes = lacking_parts(&host.bundles, &bundle)?.len() * PART_BYTES;
+    // The session may never come, so as much again is left for those that do.
+    if !host.bundles.can_spare(2 * lacking_bytes as u64) {
         return Err("the disk's room is kept for the sessions that are here".into());
     }
     let (fetched, compiled) = finder.compile_during(&bundle, || finder.fetch_parts(&bundle));
@@ -90,7 +102,7 @@ impl<'a, P: Iterator<Item = HostId> + Clone + Sync> Finder<'a, P> {
 
     /// Gets the parts onto the disk, one at a time. A copy may be fetching them too, so each is looked for anew.
     pub fn fetch_parts(&self, bundle: &Bundle) -> Result<(), String> {
-        for hash in lacking_parts(&self.host.bundles, bundle)?.into_iter().rev() {
+        for hash in parts_to_store(&self.host.bundles, bundle)?.into_iter().rev() {
             if !self.host.bundles.lacking([hash]).is_ok_and(|lacking| lacking.is_empty()) {
                 self.file(&hash, "assets")?;
             }
@@ -108,6 +120,7 @@ impl<'a, P: Iterator<Item = HostId> + Clone + Sync> Finder<'a, P> {
     }
 
     fn load_assets(&self, bundle: &Bundle) -> Result<(), String> {
+        parts_to_store(&self.host.bundles, bundle)?;
         let fits = || self.host.memory.has_room_for_assets(bundle.asset_bytes_to_load());
         if !fits() {
             Program::forget_large_assets(Duration::ZERO);

@@ -47,12 +47,18 @@ pub fn admit(bundle: &Bundle) -> Result<Summary, Rejection> {
 pub struct Verdicts {
     directory: PathBuf,
     secret: [u8; 32],
+    can_spare: Box<dyn Fn(u64) -> bool + Send + Sync>,
 }
 
 impl Verdicts {
     /// Code in the directory is run only if it was written with the same `secret`.
     pub fn kept_in(directory: &Path, secret: [u8; 32]) -> Self {
-        Self { directory: directory.to_owned(), secret }
+        Self { directory: directory.to_owned(), secret, can_spare: Box::new(|_| true) }
+    }
+
+    /// Keeps code only if this says that the disk can spare so many bytes.
+    pub fn within_room(self, can_spare: impl Fn(u64) -> bool + Send + Sync + 'static) -> Self {
+        Self { can_spare: Box::new(can_spare), ..self }
     }
 
     /// [`Program::load`], unless that has failed lately. Code that is on the disk is not compiled again.
@@ -125,6 +131,9 @@ impl Verdicts {
     fn keep_code(&self, bundle: &Bundle, engine: Engine, code: &Code) -> io::Result<()> {
         if !bundle.is_slow_to_compile() {
             return Ok(());
+        }
+        if !(self.can_spare)(code.bytes()) {
+            return Err(io::ErrorKind::StorageFull.into());
         }
         code.write(&self.code_path(bundle.hash()), &self.code_key(bundle, engine)?)
     }

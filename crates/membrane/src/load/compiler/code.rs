@@ -35,6 +35,10 @@ impl Code {
         Ok([plain?, marking?])
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.0.len() as u64
+    }
+
     /// `None` unless the file is whole, and was written with this `key`.
     pub fn read(path: &Path, key: &[u8; 32]) -> Option<Self> {
         let mut bytes = fs::read(path).ok()?;
