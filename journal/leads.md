@@ -101,3 +101,4 @@ By reading, unless it says otherwise:
 - Most of a left-behind crew's tombstones count as proof of a forced close. [O915](bugs/o915-upgrade-ends-a-reopened-session.md) and [O1542](bugs/o1542-emptied-stations-miss-a-set-crew.md) list what their fixes leave.
 - An effect that succeeds only after a save was made is called again by a restore, under its key.
 - Seen once: a power cut during a restore left a session that had never run.
+- A worker's stack is not charged to the memory limit, and nor is a copy's. An absurdly long `deploy --wait` would overflow and panic.

@@ -4,7 +4,7 @@ was told of that, even if the old source finishes a job and passes its result on
 import itertools
 import struct
 
-from harness import Cluster, case, demand, expected_to_fail, jobs, need, wait_for
+from harness import Cluster, case, demand, jobs, need, wait_for
 
 
 def chain_after_a_failure(moves):
@@ -28,7 +28,6 @@ def chain_after_a_failure(moves):
 
 
 @case("R1980", seconds=20, cores=2)
-@expected_to_fail("no result says so")
 def when_the_old_source_finishes_a_job():
     chain_after_a_failure(moves=True)
 

@@ -4,7 +4,7 @@ between two key frames."""
 import struct
 import time
 
-from harness import case, demand, expected_to_fail, wait_for
+from harness import case, demand, wait_for
 from live_data import VIDEO, Viewer, start
 
 
@@ -31,7 +31,6 @@ def watch(joins_first):
 
 
 @case("O1985", cores=1)
-@expected_to_fail("depends on one that it never had")
 def between_two_key_frames():
     watch(joins_first=False)
 
