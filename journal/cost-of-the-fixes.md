@@ -59,3 +59,15 @@ A second run of the first two, at `43ef8b21`, served every input. `faults.toml` 
 `station-faults.toml` kept them too, except that it does not test the second. It refused nobody, and paused for 15 ms.
 
 In the first runs all three failed the limit on the pause, and the first two also promise 11: [T1733](bugs/t1733-whole-fault-scenarios-refuse-clients.md).
+
+## Version 6, with jobs and live data
+
+`statite run scenarios/farm.toml --duration 130s`, in three alternating pairs with seeds 48611 to 48613, on a 32-core machine with nothing else on it. Each run served all its 12.5 million inputs through 24 handovers, with no refusal.
+
+| | Pause p95, ms | Control p95, ms | Latency p50, ms | Latency p99, ms | Hosts, µs an input |
+|---|---|---|---|---|---|
+| `3b93b6a9` | 22.4, 8.0, 9.9 | 33.2, 9.2, 10.5 | 28.5, 24.0, 24.4 | 55, 27, 28 | 128, 114, 118 |
+| `2783c236` | 12.9, 12.5, 8.6 | 11.3, 11.3, 8.8 | 24.9, 24.7, 24.1 | 30, 29, 27 | 121, 120, 116 |
+
+That shows neither a gain nor a loss. The first run of `3b93b6a9` was disturbed: its machine waited 401 s for cores, where the others waited 1 to 25 s.
+The two quiet pairs disagree, and in each the worse run also had the slower turns, 13 µs against 10.4. The floor is 12.8 ms, so all six break the limit on the median. No change was timed by itself.
