@@ -112,3 +112,17 @@ But no test of the protocol had a rejected effect, a damaged record, or a refill
 
 These may matter to safety too, and still have no test in the protocol: the effects that are sent after a takeover (`effects_before_takeover`), a later owner that a census finds (`node/owner.rs`),
 a forced close that an unconfirmed crew hears of (`heed_stations`), a confirmation in a joint crew, and the seal of a late objection. The code that copies lines, in `crates/transfer`, was not mutated.
+
+## Version 6
+
+50,000 fresh seeds ran on `9be00e3e`, in blocks of 2,500 with every third block harsh: 15,000 from 2,710,000,000, 10,000 with jobs from 5,420,015,000, and 25,000 with live data from 8,420,000,000. Seventeen failed.
+
+| Reports | Seeds | |
+|---|---|---|
+| A client joins again | 8420022237 (harsh), 8420024454 | [O1891](bugs/o1891-joined-after-a-removal.md) |
+| Two values for one number; a close that owes outputs | 8420000841, 8420019045 | The oracle's error, [K1892](bugs/k1892-oracle-counts-a-removed-clients-broadcasts.md) |
+| Not reopened within 5 s | 8420000346, 8420001292, 8420010057, 8420011542 | Not traced |
+| Neither served nor refused within 2 s | 8420014388 (harsh), 2710009809, 5420023387 | Not traced |
+| Refused after one fault | 8420009099, 2710008460, 2710010226, 5420018996, 5420023464, 5420024054 | Not traced |
+
+All four late reopenings are in seeds with live data, and so was a fifth, 8310002458, on `2783c236`. So they may be new.
