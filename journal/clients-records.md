@@ -64,3 +64,12 @@ Some of these were on builds from shortly before `2783c236`.
 | Nine sessions with `3b93b6a9`'s SDKs, and its JavaScript client, go through the upgrade | All carried on |
 
 Not tried: jobs in JavaScript or Rust, whether jobs delay turns, that every live input is either sent or reported as dropped, assets near their limit, and the changes to keys and revocations.
+
+### On `9be00e3e`
+
+The lead ran the same rig five more times, with fresh seeds 901 to 905: 100 faults and 72,178 acknowledged inputs, and none was found lost or wrong. The lead wrote the conversion to version 6, so this repeat is not independent. Two runs were flagged, and neither was traced.
+
+- In 903, which was set to upgrade from `3b93b6a9`, a restored session waited for an operator, and said so. Both stations had restarted, one on an old disk, and 3 s later three hosts were killed, of which one came back empty. The rig counts that as stuck.
+- In 904, an interrupted founding left a session that needed an operator. And a client that had had one input acknowledged was told `unreachable` with a `saved_through` of 0.
+
+O1983's reproduction crashed where it looks up the old output with the new one's number, since there is none. That is what its fix should do, but the script gave no verdict.
