@@ -8,10 +8,12 @@
 //! [`converted_closes`] has the closes that an earlier release may have let an operator give up.
 //! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
 //! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
+//! [`calls`] has the claims by which a service that ignores keys gets a call at most once.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
 //! must then find a counterexample: that shows both that the rule is needed and that the check can fail.
 
+pub mod calls;
 pub mod converted_closes;
 pub mod crew;
 pub mod endings;
