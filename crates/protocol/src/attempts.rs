@@ -143,10 +143,14 @@ impl Attempts {
     }
 
     pub fn on_call(&mut self, now: Time, term: Term, call: &Call) {
+        let suffix = if let Call::Effect { suffix, .. } = *call { suffix } else { None };
+        self.on_request(now, term, call.effect_number().unwrap_or_default(), suffix);
+    }
+
+    pub fn on_request(&mut self, now: Time, term: Term, effect: Seq, suffix: Option<NonZeroU64>) {
         if let Some((_, effect, _)) = self.other.take() {
             self.lose_track(effect, Ago(Duration::ZERO, now));
         }
-        let effect = call.effect_number().unwrap_or_default();
         if effect != self.effect || self.began.is_none() {
             (self.effect, self.began) = (effect, Some(Ago(Duration::ZERO, now)));
             (self.failures, self.status, self.heard) = Default::default();
@@ -155,7 +159,6 @@ impl Attempts {
         }
         self.slow.retain(|&key, open| key.0 >= effect && (open.is_some() || key.1 != term));
         let overlap = self.overlap(now, None);
-        let suffix = if let Call::Effect { suffix, .. } = *call { suffix } else { None };
         self.own =
             Some(Request { call: (effect, term), suffix, overlap, blocks: false, is_overtaken: false });
         self.called_in = term;

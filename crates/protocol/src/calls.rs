@@ -130,5 +130,8 @@ pub enum CallStage {
     Answered(u16),
     /// The app has yet to be told.
     NotSent(String),
-    Unknown { why: String, is_told: bool },
+    Unknown {
+        why: String,
+        is_told: bool,
+    },
 }

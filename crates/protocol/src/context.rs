@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::attempts::Attempts;
 use crate::bookings::KnownBookings;
 use crate::peer_speeds::PeerSpeeds;
+use crate::senders::Senders;
 use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage, Shown};
 use crate::{
@@ -63,6 +64,10 @@ pub(crate) struct Host {
     pub bookings: KnownBookings,
     /// These are the host's, since a call can outlast the term in which it was made.
     pub attempts: BTreeMap<SessionId, Attempts>,
+    pub senders: BTreeMap<SessionId, Senders>,
+    /// The named services that honour keys.
+    pub keyed_services: BTreeSet<String>,
+    last_request: crate::RequestId,
     /// By session and receiver, with when each closes.
     forwarding: BTreeMap<(SessionId, HostId), (SiteRoute, Time)>,
     /// When the last booked slot for sending old entries to a follower ends.
@@ -97,6 +102,9 @@ impl Host {
             peer_speeds: PeerSpeeds::default(),
             bookings: KnownBookings::default(),
             attempts: BTreeMap::new(),
+            senders: BTreeMap::new(),
+            keyed_services: BTreeSet::new(),
+            last_request: crate::RequestId::default(),
             forwarding: BTreeMap::new(),
             old_log_booked: Time::ZERO,
             random: seed,
@@ -107,6 +115,11 @@ impl Host {
             longest_delay: None,
             ticket: Ticket(1),
         }
+    }
+
+    pub fn next_request(&mut self) -> crate::RequestId {
+        self.last_request.0 += 1;
+        self.last_request
     }
 
     pub fn at(&mut self, now: Time, session: SessionId) -> Context<'_> {
@@ -174,6 +187,10 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub fn attempts(&mut self) -> &mut Attempts {
         self.host.attempts.entry(self.session).or_default()
+    }
+
+    pub fn senders(&mut self) -> &mut Senders {
+        self.host.senders.entry(self.session).or_default()
     }
 
     pub fn call_state(&self) -> Option<Box<crate::wire::CallState>> {

@@ -236,7 +236,11 @@ impl Reference {
 
         for emission in self.emitted.drain(..) {
             match emission {
-                Emission::Handling(_) | Emission::Transient(_) | Emission::Job(_) => {}
+                Emission::Handling(_)
+                | Emission::Transient(_)
+                | Emission::Job(_)
+                | Emission::Call(_)
+                | Emission::GiveUp(_) => {}
                 Emission::Effect(effect) => self.effects.expected.push_back(effect.body),
                 Emission::Output { to, payload } => {
                     if matches!(evidence.kind, Kind::Final { .. })

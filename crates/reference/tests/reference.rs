@@ -78,7 +78,11 @@ impl Story {
                     let joined = self.outputs.iter_mut().filter(|outputs| !outputs.is_empty());
                     joined.for_each(|outputs| outputs.push(payload.clone()));
                 }
-                Emission::Handling(_) | Emission::Transient(_) | Emission::Job(_) => {}
+                Emission::Handling(_)
+                | Emission::Transient(_)
+                | Emission::Job(_)
+                | Emission::Call(_)
+                | Emission::GiveUp(_) => {}
                 Emission::Effect(effect) => {
                     let number = self.effects.len() as u64 + 1;
                     let body = Bytes::from(number.to_string());

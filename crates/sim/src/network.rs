@@ -109,6 +109,8 @@ impl Topic {
             PeerBody::Bookings(_)
             | PeerBody::AskAnswer(_)
             | PeerBody::Answer(..)
+            | PeerBody::AskCall(..)
+            | PeerBody::CallNews(..)
             | PeerBody::Saved
             | PeerBody::SaveLogged
             | PeerBody::HaveTombstone

@@ -15,10 +15,11 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
             host.reply((session, client), message, not_after)?
         }
         Action::Call { session, term, call, .. } => host.call(session, term, call)?,
+        Action::Request(request) => host.request(*request)?,
         Action::Greet(_) => host.greet(),
         Action::Notice { session, notice } => host.observe(session, notice)?,
-        // Calls and plans keep nothing here.
-        Action::Forget { .. } | Action::AncestorTerm { .. } => {}
+        Action::Forget { session } => host.forget_requests(session),
+        Action::AncestorTerm { .. } => {}
 
         Action::Trial => {
             let (speed, cores) = host.trial();

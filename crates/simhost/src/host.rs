@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use statite_protocol::wire::{HostMessage, PeerMessage, ToStation};
 use statite_protocol::{
-    App, BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
-    Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
+    App, BundleHash, Call, CallRequest, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut,
+    Machine, Notice, Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
 };
 use statite_sky::{Advice, Situation, SkyTime, StationId};
 
@@ -47,6 +47,11 @@ pub trait Host: Sized {
         not_after: Time,
     ) -> Result<(), Self::Error>;
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Result<(), Self::Error>;
+    /// A world whose app calls no named service needs neither of these.
+    fn request(&mut self, request: CallRequest) -> Result<(), Self::Error> {
+        unreachable!("this world has no service for {request:?}")
+    }
+    fn forget_requests(&mut self, _: SessionId) {}
     /// Every two hosts are connected already.
     fn greet(&mut self) {}
 

@@ -18,11 +18,28 @@ pub struct Finishing {
     pub last_effect: Seq,
     /// The uptime when the close began, or at the last answer to such an effect.
     pub since: Duration,
+    /// The last call from before the close. Its result counts as such an answer.
+    pub last_call: Seq,
+    /// The uptime until which the app may finish its calls, once it has been told of the close.
+    pub last_turn_until: Option<Duration>,
 }
 
 impl Ledger {
     pub(crate) fn is_finishing(&self) -> bool {
         self.finishing.is_some() && self.closure == Closure::Open
+    }
+
+    /// The app's time to finish its calls, if it is now to be told of the close.
+    pub(crate) fn last_turn_due(&self) -> Option<Duration> {
+        self.closing_time.filter(|_| self.finishing.is_some_and(|it| it.last_turn_until.is_none()))
+    }
+
+    /// Whether a close would keep an answer, a result or its last turn from the app.
+    pub(crate) fn app_awaits_more(&self) -> bool {
+        let has_had_last_turn = self.finishing.is_some_and(|it| it.last_turn_until.is_some());
+        self.unanswered_effects() > 0
+            || self.calls.are_under_way()
+            || (self.closing_time.is_some() && !has_had_last_turn)
     }
 
     pub(crate) fn takes_inputs(&self) -> bool {
@@ -61,12 +78,14 @@ impl Ledger {
             failed.filter(|(effect, status)| *status >= REJECTED_FROM && !self.rejected.contains_key(effect));
         let rejected = failed.into_iter().chain(rejected);
         let has_app_failed = self.finishing.is_some() && self.suspension.is_some();
-        (first <= last || has_app_failed).then(|| Untold {
+        let failed_calls = self.calls.untold().filter(|(.., it)| it.is_failure()).count() as u64;
+        (first <= last || has_app_failed || failed_calls > 0).then(|| Untold {
             first,
             last,
             rejected: rejected.clone().count() as u64,
             first_rejected: rejected.take(REJECTIONS_NAMED).collect(),
             has_app_failed,
+            failed_calls,
         })
     }
 }

@@ -87,6 +87,12 @@ impl Node {
             PeerBody::ShutOut(generation) => replica.into_iter().for_each(|it| it.shut_out(ctx, generation)),
             PeerBody::AskAnswer(effect) => answers::on_asked(ctx, sender, effect),
             PeerBody::Answer(asked, answer) => answers::on_reply(ctx, sender, asked, answer),
+            PeerBody::AskCall(call, term) => super::calls::answer(ctx, sender, call, term),
+            PeerBody::CallNews(call, term, news) => {
+                if let Some(source) = replica.and_then(|replica| replica.source.as_mut()) {
+                    source.on_call_news(call, term, *news);
+                }
+            }
             PeerBody::SaveKept => {
                 self.recovered_replicas.entry(session).and_modify(|it| _ = it.save_kept_by.insert(sender));
             }

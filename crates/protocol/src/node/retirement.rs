@@ -82,6 +82,7 @@ impl Node {
         }
         self.unsynced_record = Some(ctx.write(Write::Retire(wire::encode(&tombstone))));
         ctx.host.attempts.remove(&session);
+        ctx.host.senders.remove(&session);
         ctx.need(Need::Forget(session));
         ctx.notice(Notice::Retired);
         self.contradictions.remove(&session);

@@ -59,6 +59,9 @@ pub(super) struct Confirmation {
     /// The mark up to which an operator was last shown a loss.
     shown_mark: Option<Rank>,
     rivals: Rivals,
+    has_pending_calls: bool,
+    /// The stations could not show that the log has every claim to a call, or an operator has accepted that it may not.
+    may_lack_claims: bool,
     /// Nothing more is waited for, as of the last look.
     is_concluded: bool,
 }
@@ -94,6 +97,8 @@ impl Confirmation {
             highest_mark: None,
             shown_mark: None,
             rivals: Rivals { is_early: true, ..Rivals::default() },
+            has_pending_calls: newest.calls.pending().next().is_some(),
+            may_lack_claims: crew.loss_accepted >= crew.reformed,
             is_concluded: false,
         }
     }
@@ -144,6 +149,7 @@ impl Confirmation {
     pub fn read_marks(&mut self, stations: &Stations) {
         (self.marks, self.unread) = (stations.marks(self.rank), stations.unread());
         self.keeps_lost_effects |= stations.is_shut_out;
+        self.may_lack_claims |= self.marks == Marks::Missing;
         let records = stations.records().filter_map(|(_, record)| record);
         self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
         if self.highest_mark > Some(self.accepted_rank()) {
@@ -387,6 +393,8 @@ impl Confirmation {
     /// What the ledger must be told of the confirmation.
     pub fn into_notes(self) -> Vec<Note> {
         let lost = self.lost_effects.map(Note::LostEffects);
+        let doubts_calls = self.has_pending_calls && (self.may_lack_claims || self.waiver.is_some());
+        let lost = lost.into_iter().chain(doubts_calls.then_some(Note::CallsInDoubt));
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
         barred.chain(lost).chain([Note::Vouched(self.reformed)]).collect()
     }

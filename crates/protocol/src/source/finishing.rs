@@ -1,10 +1,12 @@
-//! The first stage of a close, in which the app is given the answers to its effects. Inputs and timers have stopped.
+//! The first stage of a close, in which the app is given the answers to its effects and calls, and a last
+//! turn if it wants one. Inputs and timers have stopped.
 //!
 //! It ends when the app awaits nothing. It is cut short if the service is down or the app keeps making effects, since
 //! clients wait to be told of the close. See `journal/answers-during-a-close.md`.
 
 use std::time::Duration;
 
+use super::calls::expects_result;
 use crate::context::Context;
 use crate::member::Member;
 use crate::{Ledger, Note};
@@ -42,7 +44,7 @@ impl Finish {
         match self {
             Self::Unasked => false,
             Self::Asked if app.is_running => false,
-            Self::Asked if copy.newest_ledger().unanswered_effects() == 0 => true,
+            Self::Asked if !copy.newest_ledger().app_awaits_more() => true,
             Self::Asked => {
                 *self = Self::Logged;
                 notes.push(Note::Finishing);
@@ -53,10 +55,14 @@ impl Finish {
                 let Some(finishing) = committed.finishing else { return false };
                 let is_busy = app.is_running || app.may_have_steps || copy.unreleased_entries() > 0;
                 let (now, next) = (ctx.now, committed.effects.settled().next());
-                if committed.uptime < finishing.since + GRACE {
-                    committed.unanswered_effects() == 0 && !is_busy
+                let grace_ends = finishing.since + GRACE;
+                let untold_until = grace_ends + committed.closing_time.unwrap_or_default();
+                if committed.uptime < finishing.last_turn_until.map_or(untold_until, |it| it.max(grace_ends))
+                {
+                    !committed.app_awaits_more() && !is_busy
                 } else {
-                    next > finishing.last_effect || ctx.attempts().is_failing(now, next)
+                    (next > finishing.last_effect || ctx.attempts().is_failing(now, next))
+                        && !expects_result(ctx, committed, finishing.last_call)
                 }
             }
         }

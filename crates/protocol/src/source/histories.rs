@@ -30,13 +30,14 @@ impl Source {
     /// have been read since a restart, and all of them may be rotten.
     ///
     /// One with a request open for an unanswered effect stays too, since no other host can say when that has ended. So
-    /// does one whose answers have yet to be fetched.
+    /// does one whose answers have yet to be fetched, or that has claimed a call which has no outcome yet.
     pub fn on_recovery_probe(&mut self, ctx: &mut Context, member: &Member, probe: &RecoveryProbe) {
         let (now, host) = (ctx.now, probe.member.host());
         probe.call.iter().for_each(|call| ctx.attempts().on_report(now, host, call));
         let open_effect = probe.call.as_ref().and_then(|call| call.open_effect(host));
         let is_calling = open_effect > member.ledger().map(|it| it.effects.settled())
-            || ctx.attempts().kept.are_wanted_of(host, self.last_answered());
+            || ctx.attempts().kept.are_wanted_of(host, self.last_answered())
+            || member.ledger().is_some_and(|it| it.calls.senders().contains(&host));
         let crew = member.consensus.crew();
         // It may have a sound base, and be invited back.
         if probe.committed.term < crew.reformed {

@@ -407,8 +407,9 @@ impl LifeCycle {
         if committed.closure != Closure::Closing || self.confirmation.is_some() {
             return;
         }
-        let has_delivered =
-            self.has_delivered_outputs(now, committed, local_clients, can_serve) && !committed.owes_effects();
+        let has_delivered = self.has_delivered_outputs(now, committed, local_clients, can_serve)
+            && !committed.owes_effects()
+            && !committed.owes_calls();
         let owes_nothing = has_delivered && committed.saving == self.saving && !committed.awaits_save();
         self.is_ready_to_close = owes_nothing && committed.is_final;
         if owes_nothing && self.recorded.is_none_or(|it| it.is_closed) {

@@ -28,7 +28,7 @@ impl StationOutage {
         let needs_it_now = awaits_first_note
             && (now.since(*self.asking_since.get_or_insert(now)) > FIRST_NOTE_WITHIN
                 || committed.clients.weight() > HOLD_CLIENT_BYTES
-                || committed.effects.last().beyond(committed.effects.settled()) >= MANY_EFFECTS);
+                || committed.unanswered_effects() + committed.calls.pending().count() as u64 >= MANY_EFFECTS);
         self.stops_turns = needs_it_now || stations.all_silent(now).is_some();
     }
 

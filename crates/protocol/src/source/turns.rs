@@ -7,8 +7,8 @@ use super::{Source, upgrade};
 use crate::context::Context;
 use crate::member::Member;
 use crate::timing::FIRST_TURN_RETRY;
-use crate::wire::Inputs;
-use crate::{ClientId, Event, Exclusion, HostId, Note, Notice, Ran, ServiceAnswer, Time, Usage};
+use crate::wire::{CallNews, Inputs};
+use crate::{ClientId, Event, Exclusion, HostId, Note, Notice, Ran, Seq, ServiceAnswer, Term, Time, Usage};
 
 /// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
 const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
@@ -46,6 +46,12 @@ impl Source {
         self.has_stray_call = false;
         if let Some(pipeline) = &mut self.pipeline {
             pipeline.on_answer(now, answer);
+        }
+    }
+
+    pub fn on_call_news(&mut self, call: Seq, term: Term, news: CallNews) {
+        if let Some(pipeline) = &mut self.pipeline {
+            pipeline.calls.on_news(call, term, news);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::REJECTED_FROM;
-use crate::{HostId, Rejected, Seq, Term};
+use crate::{CallOutcome, HostId, Rejected, Seq, Term};
 
 /// What a former source knows of its last call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +77,22 @@ impl KeptAnswer {
     }
 }
 
+/// What a former source says of its claim to a call. It makes no more requests under that claim.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum CallNews {
+    /// A request is open.
+    Running,
+    Ended(CallOutcome),
+    /// No request is open, and none has ended the call. The next is not to go before `wait` has passed.
+    Released {
+        may_have_arrived: bool,
+        wait: Duration,
+    },
+    /// The process that made the claim is gone.
+    #[default]
+    Forgotten,
+}
+
 /// An effect that has long had no final answer. Later effects wait behind it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StuckCall {
@@ -91,18 +107,20 @@ pub struct StuckCall {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Untold {
     pub first: Seq,
-    /// Before `first` if there are none, and only the app has failed.
+    /// Before `first` if there are none, and only the app or its calls have failed.
     pub last: Seq,
     /// How many were rejected, and the first few of those, each with its status.
     pub rejected: u64,
     pub first_rejected: Vec<(Seq, u16)>,
     /// A turn failed while the app was being given its answers.
     pub has_app_failed: bool,
+    /// How many calls to named services were rejected or not sent.
+    pub failed_calls: u64,
 }
 
 impl Untold {
     /// Whether deleting the session would hide that an effect, or the app's handling of its answer, has failed.
     pub fn has_failure(&self) -> bool {
-        self.rejected > 0 || self.has_app_failed
+        self.rejected > 0 || self.failed_calls > 0 || self.has_app_failed
     }
 }

@@ -3,8 +3,19 @@
 use serde_json::{Value, json};
 use statite_protocol::wire::Untold;
 
+use crate::output::count;
+
 pub fn describe(untold: &Untold) -> String {
-    let Untold { first, last, rejected, first_rejected, has_app_failed } = untold;
+    let calls = format!("its app has not been told of {} that failed", count(untold.failed_calls, "call"));
+    match untold.failed_calls {
+        0 => describe_effects(untold),
+        _ if untold.first > untold.last && !untold.has_app_failed => calls,
+        _ => format!("{}, and {calls}", describe_effects(untold)),
+    }
+}
+
+fn describe_effects(untold: &Untold) -> String {
+    let Untold { first, last, rejected, first_rejected, has_app_failed, .. } = untold;
     if first > last {
         return "its app failed during the close, and may not have finished with an answer".into();
     }
@@ -30,5 +41,6 @@ pub fn json(untold: &Untold) -> Value {
     json!({
         "first": untold.first, "last": untold.last, "rejected": untold.rejected,
         "first_rejected": Vec::from_iter(named), "app_failed": untold.has_app_failed,
+        "failed_calls": untold.failed_calls,
     })
 }

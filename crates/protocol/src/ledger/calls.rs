@@ -1,0 +1,168 @@
+//! The open calls to named services. Each service has its own queue, and only the first call of a queue is ever sent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::REJECTED_FROM;
+use crate::{CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Position, Seq};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Calls {
+    last: Seq,
+    open: BTreeMap<Seq, OpenCall>,
+    /// The call whose result the app failed on, if that was its last failure.
+    failed_on: Option<Seq>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OpenCall {
+    /// It loses its body when it has its outcome.
+    pub call: NewCall,
+    pub digest: Digest,
+    /// The uptime at its turn.
+    pub made_at: Duration,
+    /// The latest claim, and the entry that has it.
+    pub claim: Option<(Claim, Position)>,
+    pub outcome: Option<CallOutcome>,
+    /// The app has had the outcome. Only an unknown call is still open then.
+    pub is_told: bool,
+    /// How many later versions of the app have had to be told again.
+    pub retellings: u32,
+}
+
+/// A source is about to send a call. Nobody else may, unless that source lets go of it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub call: Seq,
+    pub host: HostId,
+    /// Its service was declared to honour keys.
+    pub is_keyed: bool,
+    /// A request under an earlier claim may have arrived.
+    pub is_repeat: bool,
+}
+
+impl OpenCall {
+    pub fn is_unknown(&self) -> bool {
+        matches!(self.outcome, Some(CallOutcome::Unknown(_)))
+    }
+}
+
+impl CallOutcome {
+    /// Whether the call is known not to have done what the app wanted.
+    pub(crate) fn is_failure(&self) -> bool {
+        match self {
+            Self::Answered(answer) => answer.status >= REJECTED_FROM,
+            Self::NotSent(_) => true,
+            Self::Unknown(_) => false,
+        }
+    }
+}
+
+impl Calls {
+    pub fn last(&self) -> Seq {
+        self.last
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn summary(&self) -> OpenCalls {
+        let bytes = self.open.values().map(|it| it.call.body.len()).sum();
+        OpenCalls { last: self.last, count: self.open.len(), bytes }
+    }
+
+    pub(crate) fn get(&self, call: Seq) -> Option<&OpenCall> {
+        self.open.get(&call)
+    }
+
+    /// Each open call, with the earlier one to its service that it waits behind.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Seq, &OpenCall, Option<&OpenCall>)> {
+        let mut firsts = BTreeMap::new();
+        self.open.iter().map(move |(&number, open)| {
+            let first = firsts.get(&open.call.service).copied();
+            if first.is_none() && (open.outcome.is_none() || open.is_unknown()) {
+                firsts.insert(&open.call.service, open);
+            }
+            (number, open, first)
+        })
+    }
+
+    /// The calls that have no outcome yet.
+    pub(crate) fn pending(&self) -> impl Iterator<Item = &OpenCall> {
+        self.open.values().filter(|it| it.outcome.is_none())
+    }
+
+    /// The outcomes that the app has yet to be given.
+    pub(crate) fn untold(&self) -> impl Iterator<Item = (Seq, &OpenCall, &CallOutcome)> {
+        let untold = self.open.iter().filter(|(_, it)| !it.is_told);
+        untold.filter_map(|(&number, open)| Some((number, open, open.outcome.as_ref()?)))
+    }
+
+    /// Whether the app will be given a result without doing anything more.
+    pub(crate) fn are_under_way(&self) -> bool {
+        self.iter().any(|(_, it, behind)| !it.is_told && (it.outcome.is_some() || behind.is_none()))
+    }
+
+    /// The hosts that alone may know how some call has ended.
+    pub(crate) fn senders(&self) -> BTreeSet<HostId> {
+        self.pending().filter_map(|it| Some(it.claim?.0.host)).collect()
+    }
+
+    pub(super) fn make(&mut self, call: &NewCall, digest: Digest, made_at: Duration) {
+        self.last = self.last.next();
+        let (call, claim, outcome) = (call.clone(), None, None);
+        let open = OpenCall { call, digest, made_at, claim, outcome, is_told: false, retellings: 0 };
+        self.open.insert(self.last, open);
+    }
+
+    pub(super) fn claim(&mut self, claim: Claim, position: Position) {
+        self.open.entry(claim.call).and_modify(|it| it.claim = Some((claim, position)));
+    }
+
+    /// The first outcome stands.
+    pub(super) fn end(&mut self, CallResult { call, outcome }: &CallResult) {
+        if let Some(open) = self.open.get_mut(call).filter(|it| it.outcome.is_none()) {
+            (open.outcome, open.call.body) = (Some(outcome.clone()), Bytes::new());
+        }
+    }
+
+    /// A history that this one lacks may have sent any call, with or without a claim here.
+    pub(crate) fn doubt_all(&mut self, why: &str) {
+        for call in Vec::from_iter(self.open.keys().copied()) {
+            self.end(&CallResult { call, outcome: CallOutcome::Unknown(why.into()) });
+        }
+    }
+
+    pub(super) fn tell(&mut self, call: Seq) {
+        match self.open.get_mut(&call) {
+            Some(open) if open.is_unknown() => open.is_told = true,
+            _ => _ = self.open.remove(&call),
+        }
+    }
+
+    pub(super) fn give_up(&mut self, call: Seq) {
+        if self.open.get(&call).is_some_and(|it| it.is_unknown() && (it.is_told || it.retellings > 0)) {
+            self.open.remove(&call);
+        }
+    }
+
+    /// A new version of the app may not know what holds up its queues.
+    pub(super) fn tell_again(&mut self) {
+        for open in self.open.values_mut().filter(|it| it.is_told) {
+            (open.is_told, open.retellings) = (false, open.retellings + 1);
+        }
+    }
+
+    pub(super) fn note_failure(&mut self, on: Option<Seq>) {
+        self.failed_on = on;
+    }
+
+    /// An operator has dropped the event on which the app failed, so the app could never give that call up.
+    pub(super) fn drop_failed(&mut self) {
+        self.failed_on.take().into_iter().for_each(|call| self.give_up(call));
+    }
+}

@@ -1,0 +1,234 @@
+//! Gives each call to a named service one outcome in the log, and sends it at most once.
+//!
+//! A source first logs its claim to a call, and sends it only once the stations have noted that. So every later source,
+//! and every recovery that has lost nothing, knows whom to ask. It claims the call again only if that host says that it
+//! wrote no byte, or if the service honours keys. `crates/model/src/calls.rs` checks these rules.
+//!
+//! An outcome is logged as a note, and the app is given it from the ledger. So it outlasts a suspension or a close.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::ledger::OpenCall;
+use crate::wire::{CallNews, PeerBody};
+use crate::{
+    Action, BundleHash, CallOutcome, CallRequest, CallResult, Claim, Closure, Event, LONGEST_REQUEST, Ledger,
+    Note, Position, Seq, Term, Time,
+};
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+/// An earlier source counts as lost once it has left the questions about its claim unanswered for this long.
+const SENDER_LOST_AFTER: Duration = Duration::from_secs(5);
+/// The logged uptime can be this far behind.
+const UPTIME_LAG: Duration = Duration::from_secs(1);
+
+/// What one pipeline has done about the open calls.
+#[derive(Default)]
+pub(super) struct CallQueues {
+    pending: BTreeMap<Seq, Pending>,
+    /// The results that have been queued for the app, each with its [`OpenCall::retellings`].
+    queued: BTreeSet<(Seq, u32)>,
+}
+
+/// A call without a committed outcome.
+struct Pending {
+    deadline: Time,
+    /// These two say that a note is on its way to the log.
+    is_claimed: bool,
+    is_ended: bool,
+    inquiry: Option<Inquiry>,
+}
+
+/// The questions to an earlier source about its claim.
+struct Inquiry {
+    term: Term,
+    ask_at: Time,
+    /// Those since its last answer. Time in which this source could not ask does not count against it.
+    unanswered: u32,
+    news: CallNews,
+}
+
+/// A source that holds its lease, in a session that may call.
+pub(super) struct Calling<'a, N> {
+    pub term: Term,
+    pub bundle: BundleHash,
+    pub committed: &'a Ledger,
+    /// Whether the stations have noted this entry. If not, they are asked to.
+    pub is_noted: N,
+}
+
+impl CallQueues {
+    /// Calls `push` with each result that the app has yet to be given.
+    pub fn queue_results(&mut self, committed: &Ledger, mut push: impl FnMut(Event)) {
+        self.queued.retain(|&(call, _)| committed.calls.get(call).is_some());
+        for (call, open, outcome) in committed.calls.untold() {
+            if self.queued.insert((call, open.retellings)) {
+                push(Event::CallDone(Box::new(CallResult { call, outcome: outcome.clone() })));
+            }
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        mut calling: Calling<impl FnMut(Position) -> bool>,
+        notes: &mut Vec<Note>,
+    ) {
+        let ledger = calling.committed;
+        self.pending.retain(|&call, _| ledger.calls.get(call).is_some_and(|it| it.outcome.is_none()));
+        for (call, open, behind) in ledger.calls.iter().filter(|(_, it, _)| it.outcome.is_none()) {
+            let pending = self.pending.entry(call).or_insert_with(|| Pending::new(ctx.now, open, ledger));
+            let outcome = match open.claim {
+                _ if pending.is_ended => None,
+                Some((_, at)) if at.term == calling.term => pending.send(ctx, &mut calling, call, open, at),
+                _ if pending.is_claimed => None,
+                Some((claim, at)) => pending.take_over(ctx, calling.term, open, claim, at.term, notes),
+                None if ctx.is_due(pending.deadline) => {
+                    Some(CallOutcome::NotSent("its deadline passed while it waited in the queue".into()))
+                }
+                None if behind.is_some_and(OpenCall::is_unknown) && ledger.closure != Closure::Open => {
+                    Some(CallOutcome::NotSent(
+                        "the session was closed while it waited behind an unknown call".into(),
+                    ))
+                }
+                None if behind.is_some() => None,
+                None => {
+                    notes.push(pending.claim(ctx, calling.term, call, open, false, Duration::ZERO));
+                    None
+                }
+            };
+            if let Some(outcome) = outcome {
+                pending.is_ended = true;
+                notes.push(Note::CallEnded(Box::new(CallResult { call, outcome })));
+            }
+        }
+    }
+
+    pub fn on_news(&mut self, call: Seq, term: Term, news: CallNews) {
+        let inquiry = self.pending.get_mut(&call).and_then(|it| it.inquiry.as_mut());
+        // Messages may overtake each other, and any other news is final.
+        if let Some(inquiry) = inquiry.filter(|it| it.term == term && it.news == CallNews::Running) {
+            (inquiry.news, inquiry.unanswered) = (news, 0);
+        }
+    }
+}
+
+impl Pending {
+    /// A deadline is never early. After a move it may be late by as much as the uptime lags.
+    fn new(now: Time, open: &OpenCall, ledger: &Ledger) -> Self {
+        let age = ledger.uptime.saturating_sub(open.made_at + UPTIME_LAG);
+        let deadline = open.call.timeout.map_or(Time::NEVER, |timeout| now + timeout.saturating_sub(age));
+        Self { deadline, is_claimed: false, is_ended: false, inquiry: None }
+    }
+
+    fn claim(
+        &mut self,
+        ctx: &mut Context,
+        term: Term,
+        call: Seq,
+        open: &OpenCall,
+        is_repeat: bool,
+        wait: Duration,
+    ) -> Note {
+        let (now, is_keyed) = (ctx.now, ctx.host.keyed_services.contains(&open.call.service));
+        let claim = Claim { call, host: ctx.host.id, is_keyed, is_repeat };
+        ctx.senders().begin(now, term, claim, wait);
+        self.is_claimed = true;
+        Note::Sending(claim.into())
+    }
+
+    /// For a call that this source has claimed in the entry `at`.
+    fn send(
+        &self,
+        ctx: &mut Context,
+        calling: &mut Calling<impl FnMut(Position) -> bool>,
+        number: Seq,
+        open: &OpenCall,
+        at: Position,
+    ) -> Option<CallOutcome> {
+        let (now, session) = (ctx.now, ctx.session);
+        let is_keyed = ctx.host.keyed_services.contains(&open.call.service);
+        let Some(sender) = ctx.senders().get_mut(number, at.term) else { return Some(sender_is_lost()) };
+        let due_at = sender.due_at(now, is_keyed, self.deadline);
+        if let Some(outcome) = sender.outcome() {
+            return Some(outcome.clone());
+        }
+        if ctx.is_due(due_at) && (calling.is_noted)(at) {
+            let id = ctx.host.next_request();
+            ctx.senders().get_mut(number, at.term)?.on_request(now, id, open.call.body.len());
+            let key = format!("{session}/call-{number}/{}", open.digest);
+            let (bundle, call) = (calling.bundle, open.call.clone());
+            let within = self.deadline.since(now).min(LONGEST_REQUEST);
+            ctx.act(Action::Request(Box::new(CallRequest {
+                session,
+                id,
+                number,
+                key,
+                bundle,
+                call,
+                within,
+            })));
+        }
+        None
+    }
+
+    /// For a call that was claimed in the earlier term `claimed_in`.
+    fn take_over(
+        &mut self,
+        ctx: &mut Context,
+        term: Term,
+        open: &OpenCall,
+        claim: Claim,
+        claimed_in: Term,
+        notes: &mut Vec<Note>,
+    ) -> Option<CallOutcome> {
+        let (is_repeat, wait) = match self.ask(ctx, claim, claimed_in) {
+            CallNews::Running => return None,
+            CallNews::Ended(outcome) => return Some(outcome),
+            CallNews::Released { may_have_arrived, wait } => (may_have_arrived, wait),
+            CallNews::Forgotten => (true, Duration::ZERO),
+        };
+        if is_repeat && !(claim.is_keyed && ctx.host.keyed_services.contains(&open.call.service)) {
+            return Some(sender_is_lost());
+        }
+        notes.push(self.claim(ctx, term, claim.call, open, is_repeat, wait));
+        None
+    }
+
+    fn ask(&mut self, ctx: &mut Context, Claim { call, host, .. }: Claim, term: Term) -> CallNews {
+        let now = ctx.now;
+        if host == ctx.host.id {
+            return ctx.senders().answer(now, host, call, term);
+        }
+        let new = Inquiry { term, ask_at: now, unanswered: 0, news: CallNews::Running };
+        let inquiry = self.inquiry.get_or_insert(new);
+        if inquiry.news == CallNews::Running && ctx.is_due(inquiry.ask_at) {
+            if ASK_EVERY * inquiry.unanswered >= SENDER_LOST_AFTER {
+                return CallNews::Forgotten;
+            }
+            (inquiry.ask_at, inquiry.unanswered) = (now + ASK_EVERY, inquiry.unanswered + 1);
+            ctx.wake_at(inquiry.ask_at);
+            ctx.send(host, PeerBody::AskCall(call, term));
+        }
+        inquiry.news.clone()
+    }
+}
+
+fn sender_is_lost() -> CallOutcome {
+    CallOutcome::Unknown("the host that was sending it has been lost".into())
+}
+
+/// Whether a call up to `last` is likely to have its result soon: it has an outcome, or has not been tried in vain here.
+pub(crate) fn expects_result(ctx: &Context, committed: &Ledger, last: Seq) -> bool {
+    let senders = ctx.host.senders.get(&ctx.session);
+    committed.calls.iter().take_while(|&(call, ..)| call <= last).any(|(call, open, behind)| {
+        match open.outcome {
+            Some(_) => !open.is_told && committed.closure == Closure::Open && committed.suspension.is_none(),
+            None => {
+                let sender = open.claim.and_then(|(_, at)| senders?.get(call, at.term));
+                behind.is_none() && !sender.is_some_and(|it| it.is_failing(ctx.now))
+            }
+        }
+    })
+}
