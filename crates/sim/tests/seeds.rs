@@ -191,9 +191,8 @@ fn disks_and_links_do_not_grow_with_the_number_of_handovers() {
     assert!(links(late) * 10 <= links(early) * 11, "links grew from {} to {}", links(early), links(late));
 }
 
-/// Known issue O1891.
+/// O1891.
 #[test]
-#[should_panic(expected = "joins again in entry")]
 fn a_client_that_expires_as_it_joins_is_not_announced_to_the_app() {
     expect_no_failure(8_420_024_454);
 }

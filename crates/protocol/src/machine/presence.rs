@@ -1,19 +1,28 @@
 //! Where changes of [presence](crate::Presence) go among a batch's events.
 
+use std::collections::BTreeSet;
+
 use super::Machine;
 use crate::{App, ClientId, Event};
 
 impl<A: App> Machine<A> {
-    /// Puts those that are due ahead of the batch's own. An app that is told of a removal gets no more of that client's
-    /// inputs, none of which had been acknowledged.
+    /// Puts those that are due ahead of the batch's own.
     pub(super) fn add_presence(&self, events: &mut Vec<Event>) {
-        let clients = &self.base_metadata.ledger.clients;
         if self.app.follows_presence() {
-            events.retain(
-                |it| !matches!(*it, Event::Input { client, .. } if clients.departed(client).is_some()),
-            );
             events.splice(..0, self.due_presence(events));
         }
+    }
+
+    /// The source queues a client's events by the committed ledger, and a later entry may have removed the client. None of
+    /// its inputs here has been acknowledged. One that was removed and has come back may have had two joins queued.
+    pub(super) fn drop_outdated(&self, events: &mut Vec<Event>) {
+        let clients = &self.base_metadata.ledger.clients;
+        let mut joining = BTreeSet::new();
+        events.retain(|event| match *event {
+            Event::Input { client, .. } => clients.departed(client).is_none(),
+            Event::Joined { client } => clients.may_join(client) && joining.insert(client),
+            _ => true,
+        });
     }
 
     /// While garbage is being collected for a second try, a change waits unless the batch needs it. Its turn could fill the

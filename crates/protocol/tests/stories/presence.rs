@@ -17,6 +17,7 @@ struct Cramped {
     holds: bool,
     is_release_due: bool,
     is_slow: bool,
+    ignores_presence: bool,
     turns: Vec<Event>,
 }
 
@@ -40,7 +41,7 @@ impl App for Cramped {
     }
 
     fn follows_presence(&self) -> bool {
-        true
+        !self.ignores_presence
     }
 
     fn holds_inputs(&self) -> bool {
@@ -140,4 +141,30 @@ fn no_input_follows_the_news_of_its_clients_removal() {
     let ran = run(&mut machine, vec![input(1, "late")], vec![]);
     assert_eq!(machine.app.turns, [1, 2].map(|it| news(it, Presence::Removed(Removal::Barred))));
     assert_eq!((ran.outcome.unfinished_turn(), ran.left_over), (None, vec![]));
+}
+
+/// O1891. The source had queued these before the removal was committed.
+#[test]
+fn no_app_gets_an_event_of_a_client_that_has_been_removed() {
+    for ignores_presence in [false, true] {
+        let mut machine = Machine::new(Cramped { ignores_presence, ..<_>::default() }, <_>::default());
+        run(&mut machine, vec![joined(1)], vec![]);
+        run(&mut machine, vec![], [1, 2].map(|it| Note::Barred(ClientId(it))).into());
+        run(&mut machine, vec![], vec![]);
+        machine.app.turns.clear();
+        let ran = run(&mut machine, vec![joined(2), input(1, "late"), joined(3)], vec![]);
+        assert_eq!((machine.app.turns, ran.left_over), (vec![joined(3)], vec![]));
+    }
+}
+
+/// O1891. A client whose first join was still queued when it was removed and readmitted has a second one queued.
+#[test]
+fn a_client_joins_once() {
+    let mut machine = with_two_clients();
+    run(&mut machine, vec![joined(2), joined(3), joined(3)], vec![]);
+    assert_eq!(machine.app.turns, [joined(3)]);
+}
+
+fn joined(client: u32) -> Event {
+    Event::Joined { client: ClientId(client) }
 }
