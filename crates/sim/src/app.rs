@@ -8,6 +8,7 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use statite_protocol::{App, BundleHash, Digest, Effect, Emission, Event, Policy, Seq, Trap};
 
+use crate::calls::{CLOSING_TIME, Made, WITH_CALLS};
 use crate::jobs::{Submitted, WITH_JOBS};
 use crate::live::{self, WITH_LIVE_DATA};
 use crate::rng::ms;
@@ -65,6 +66,7 @@ pub struct State {
     unanswered: u64,
     jobs: Option<Submitted>,
     has_live_data: bool,
+    calls: Option<Made>,
 }
 
 /// The host's clock and randomness, as the app sees them. A projection never reads them.
@@ -97,7 +99,10 @@ impl TurnFault {
         match (self.target, event) {
             (Target::Input, Event::Input { .. })
             | (Target::Timer, Event::Timer { .. })
-            | (Target::Answer, Event::Answer { .. } | Event::CutAnswer { .. } | Event::JobDone(_))
+            | (
+                Target::Answer,
+                Event::Answer { .. } | Event::CutAnswer { .. } | Event::JobDone(_) | Event::CallDone(_),
+            )
             | (Target::Join, Event::Joined { .. } | Event::Presence { .. }) => {
                 if self.depends_on_host {
                     STALLS
@@ -148,12 +153,15 @@ impl SimulatedApp {
                 state.digest = state.digest.chain(args);
                 state.jobs = args.starts_with(WITH_JOBS).then(Submitted::default);
                 state.has_live_data = args.starts_with(WITH_LIVE_DATA);
+                state.calls = args.starts_with(WITH_CALLS).then(Made::default);
                 state.timers.insert(OVERLAY_TIMER, now);
             }
             Event::Joined { client } => {
                 emitted.push(Emission::Output { to: Some(*client), payload: state.show(0) })
             }
-            Event::Presence { .. } => state.digest = state.digest.chain(event.to_string().as_bytes()),
+            Event::Presence { .. } | Event::CallDone(_) | Event::Closing { .. } => {
+                state.digest = state.digest.chain(event.to_string().as_bytes())
+            }
             Event::Input { payload, .. } if payload.last() == Some(&POISON) => {
                 return Err(Trap::new("the input was poison"));
             }
@@ -198,6 +206,7 @@ impl SimulatedApp {
         if let (Some(jobs), Event::Input { .. } | Event::Upgrade { .. }) = (&mut state.jobs, event) {
             emitted.extend(jobs.submit(state.digest).map(Emission::Job));
         }
+        state.calls.iter_mut().for_each(|calls| calls.on_turn(event, state.digest, emitted));
         emitted.extend(state.has_live_data.then(|| live::transient(event, state.digest)));
         // The turn fails last, when it has changed the state and emitted all that it would.
         match calls & (TRAPS | STALLS) {
@@ -240,6 +249,7 @@ impl App for SimulatedApp {
     fn discard(&mut self, event: &Event) {
         match event {
             Event::Timer { id } => _ = self.state.timers.remove(id),
+            Event::CallDone(result) => self.state.calls.iter_mut().for_each(|it| it.on_result(result)),
             Event::JobDone(result) => self.state.forget_job(result.job),
             Event::Answer { .. } | Event::CutAnswer { .. } => {
                 self.state.unanswered = self.state.unanswered.saturating_sub(1)
@@ -263,6 +273,10 @@ impl App for SimulatedApp {
 
     fn follows_presence(&self) -> bool {
         self.state.has_live_data
+    }
+
+    fn closing_time(&self) -> Option<Duration> {
+        self.state.calls.as_ref().map(|_| CLOSING_TIME)
     }
 
     fn policy(&self) -> Policy {

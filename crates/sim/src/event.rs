@@ -7,7 +7,7 @@ use statite_protocol::{Call, HostId, Index, Input, LeftOut, SessionId, Term, Tic
 use statite_simhost::{Step, Transfer};
 
 use crate::faults::Fault;
-use crate::host::Base;
+use crate::host::{Base, Connecting};
 use crate::incidents::Incident;
 
 pub(crate) enum Event {
@@ -50,6 +50,7 @@ pub enum HostEvent {
         from: Index,
         max_bytes: usize,
     },
+    Connected(Box<Connecting>),
     SetAside(Box<LeftOut>),
     PendingOperation(SessionId, PendingOperation),
 }

@@ -7,6 +7,7 @@
 //! checks each promise, then heals and demands progress. Nothing here opens a socket or reads a clock.
 
 mod app;
+mod calls;
 mod event;
 mod excuse;
 mod faults;

@@ -18,6 +18,8 @@ pub enum Promise {
     /// Nobody is shown anything before a station has noted it.
     NoteThenShow,
     EffectsOnce,
+    /// A named service that ignores keys gets a call at most once, and the app is told the truth about it.
+    CallsAtMostOnce,
     OneResultPerJob,
     NoDivergence,
     HonestRefusal,

@@ -102,6 +102,22 @@ fn so_does_a_set_with_live_data() {
     expect_sweep_to_meet(Plan::FIRST_WITH_LIVE_DATA, &wanted);
 }
 
+#[test]
+fn so_does_a_set_whose_app_calls_named_services() {
+    let wanted = [
+        "calls answered",
+        "calls not sent",
+        "calls repeated",
+        "calls unknown",
+        "calls unknown after a restore or a loss",
+        "last turns",
+        "recoveries",
+        "suspensions",
+        "upgrades done",
+    ];
+    expect_sweep_to_meet(Plan::FIRST_WITH_CALLS, &wanted);
+}
+
 /// Some of these sessions wait for good, so this asks only that nothing is lost or wrong, and that no host aborts.
 #[test]
 fn harsh_seeds_keep_every_promise_of_safety() {

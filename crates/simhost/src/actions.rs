@@ -18,8 +18,8 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
         Action::Request(request) => host.request(*request)?,
         Action::Greet(_) => host.greet(),
         Action::Notice { session, notice } => host.observe(session, notice)?,
-        Action::Forget { session } => host.forget_requests(session),
-        Action::AncestorTerm { .. } => {}
+        // Calls and plans keep nothing here.
+        Action::Forget { .. } | Action::AncestorTerm { .. } => {}
 
         Action::Trial => {
             let (speed, cores) = host.trial();

@@ -47,11 +47,10 @@ pub trait Host: Sized {
         not_after: Time,
     ) -> Result<(), Self::Error>;
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Result<(), Self::Error>;
-    /// A world whose app calls no named service needs neither of these.
+    /// A world whose app calls no named service does not need this.
     fn request(&mut self, request: CallRequest) -> Result<(), Self::Error> {
         unreachable!("this world has no service for {request:?}")
     }
-    fn forget_requests(&mut self, _: SessionId) {}
     /// Every two hosts are connected already.
     fn greet(&mut self) {}
 

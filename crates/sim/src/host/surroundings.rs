@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use statite_protocol::wire::{self, HostMessage, PeerMessage, ToStation};
 use statite_protocol::{
-    BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
-    Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
+    BundleHash, Call, CallRequest, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine,
+    Notice, Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
 };
 use statite_simhost::{Step, Transfer, Worked, Workers, take_step};
 use statite_sky::{Advice, Situation, SkyTime, StationId};
@@ -76,6 +76,10 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Checked {
         self.world.call(self.id, session, term, call)
+    }
+
+    fn request(&mut self, request: CallRequest) -> Checked {
+        self.world.begin_request(self.id, request)
     }
 
     fn advise(&mut self, _: SessionId, situation: Situation) -> Advice {

@@ -9,6 +9,7 @@ use statite_protocol::{
     HostId, Index, Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
 };
 
+use super::calls::CallHistory;
 use super::jobs::JobHistory;
 use super::live::LiveHistory;
 use super::stream::Stream;
@@ -53,6 +54,7 @@ pub struct History {
     pub clients: BTreeMap<ClientId, Streams>,
     pub effects: Stream<Bytes>,
     pub jobs: JobHistory,
+    pub calls: CallHistory,
     started: bool,
     answered: Seq,
     /// Turns that one host could not finish, and that no other has run since.
@@ -81,6 +83,7 @@ impl History {
             *streams =
                 Streams { live: LiveHistory::after_restore(), is_expected: true, ..Streams::default() };
         }
+        history.calls.doubt_all();
         history.end = if original.is_empty() { Position::GENESIS } else { Position::RESTORED };
         Ok(history)
     }
@@ -162,6 +165,8 @@ impl History {
                 Emission::Handling(_) => {}
                 Emission::Transient(output) => self.emit_transient(index, &output),
                 Emission::Job(job) => self.jobs.submit(job),
+                Emission::Call(call) => self.calls.make(*call),
+                Emission::GiveUp(call) => self.calls.give_up(call)?,
                 Emission::Effect(effect) => self.effects.push(index, effect.body),
                 Emission::Output { to, payload } => {
                     let addressed = self.clients.iter_mut().filter(|(id, _)| to.is_none_or(|to| to == **id));
@@ -230,6 +235,12 @@ impl History {
             }
             Note::Readmitted(client, stream) => {
                 self.clients.entry(*client).and_modify(|it| it.readmitted = Some(**stream));
+                true
+            }
+            Note::Sending(claim) => return self.calls.claim(claim, self.end),
+            Note::CallEnded(result) => return self.calls.end(result),
+            Note::CallsInDoubt => {
+                self.calls.doubt_all();
                 true
             }
             Note::Barred(client) => requests.barred.contains(client),
@@ -304,7 +315,15 @@ impl History {
                 );
             }
             Event::JobDone(result) => self.jobs.answer(result)?,
-            Event::Upgrade { .. } => self.jobs.on_upgrade(),
+            Event::Upgrade { .. } => {
+                self.jobs.on_upgrade();
+                self.calls.on_upgrade();
+            }
+            Event::CallDone(result) => self.calls.tell(result)?,
+            Event::Closing { .. } => {
+                let is_due = self.is_finishing && !std::mem::replace(&mut self.calls.has_had_last_turn, true);
+                ensure!(is_due, OnlyAnOperatorDiscards, "entry {index} runs a last turn that is not due");
+            }
             Event::Timer { .. } => {}
         }
         Ok(())

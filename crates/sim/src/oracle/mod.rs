@@ -4,6 +4,7 @@
 //! Whatever a host emits must follow from its own log, by entries that two disks have held. Those
 //! entries then become history, and every later emitter's log must contain it.
 
+mod calls;
 mod entries;
 mod history;
 mod jobs;
@@ -41,6 +42,7 @@ pub struct Oracle {
     original: Vec<Entry>,
     history: History,
     marks: Marks,
+    served: calls::Served,
     emitter: Option<(Term, HostId)>,
     /// Each term that has emitted, and how many histories had been abandoned by then.
     terms: BTreeMap<Term, usize>,
@@ -70,6 +72,7 @@ struct Abandoned {
     history: History,
     /// The last entry that was kept.
     fork: Index,
+    is_accepted: bool,
 }
 
 impl Oracle {
@@ -81,6 +84,7 @@ impl Oracle {
             original: Vec::new(),
             history: History::new(policy),
             marks: Marks::default(),
+            served: BTreeMap::new(),
             emitter: None,
             terms: BTreeMap::new(),
             forgets,
@@ -237,7 +241,7 @@ impl Oracle {
     /// Whether no rollback between these terms has lost the effect.
     pub fn share_effect(&self, terms: [Term; 2], effect: Seq) -> bool {
         let [a, b] = terms.map(|term| self.abandoned.len() - self.abandoned_since(term).len());
-        self.abandoned[a.min(b)..a.max(b)].iter().all(|Abandoned { history, fork }| {
+        self.abandoned[a.min(b)..a.max(b)].iter().all(|Abandoned { history, fork, .. }| {
             effect <= history.effects.last() && history.effects.index_of(effect) <= *fork
         })
     }
@@ -376,7 +380,7 @@ impl Oracle {
         self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
         let history = std::mem::replace(&mut self.history, History::after(self.policy, &self.original)?);
-        self.abandoned.push(Abandoned { history, fork: fork.index });
+        self.abandoned.push(Abandoned { history, fork: fork.index, is_accepted });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;
         let has_ended = self.history.is_final || self.closure() == Closure::Closed;

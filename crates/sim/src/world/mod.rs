@@ -122,6 +122,7 @@ impl World {
             "recoveries that lost an unseen tail",
             self.sessions.iter().map(|s| s.oracle.rollbacks()).sum(),
         );
+        self.sessions.iter_mut().for_each(|session| session.oracle.count_outcomes());
         Excuse::ALL.into_iter().for_each(|excuse| self.tally.excuse(excuse, false));
         self.sessions.iter().for_each(|session| self.tally.merge(&session.oracle.tally));
         if let Some(plan) = self.plan.second_run().filter(|_| violation.is_none()) {
