@@ -353,6 +353,7 @@ impl Attempts {
             slow: self.slow_requests(now).collect(),
             called_in: self.called_in,
             keepers: self.kept.keepers(now, me),
+            has_claims: false,
         };
         (self.term > Term(0)).then(|| state.into())
     }

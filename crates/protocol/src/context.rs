@@ -194,7 +194,9 @@ impl Context<'_> {
     }
 
     pub fn call_state(&self) -> Option<Box<crate::wire::CallState>> {
-        self.host.attempts.get(&self.session)?.state(self.now, self.host.id)
+        let mut state = self.host.attempts.get(&self.session)?.state(self.now, self.host.id)?;
+        state.has_claims = self.host.senders.get(&self.session).is_some_and(|it| !it.is_empty());
+        Some(state)
     }
 
     /// Whether the log's disk is full or failing, and has stopped syncing. Its members can acknowledge nothing.

@@ -1,6 +1,6 @@
 //! The open calls to named services. Each service has its own queue, and only the first call of a queue is ever sent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -66,13 +66,14 @@ impl Calls {
         self.last
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.open.is_empty()
-    }
-
     pub fn summary(&self) -> OpenCalls {
         let bytes = self.open.values().map(|it| it.call.body.len()).sum();
         OpenCalls { last: self.last, count: self.open.len(), bytes }
+    }
+
+    /// Those of the open calls that have one.
+    pub fn outcomes(&self) -> impl Iterator<Item = (Seq, &CallOutcome)> {
+        self.open.iter().filter_map(|(&call, it)| Some((call, it.outcome.as_ref()?)))
     }
 
     pub(crate) fn get(&self, call: Seq) -> Option<&OpenCall> {
@@ -107,9 +108,9 @@ impl Calls {
         self.iter().any(|(_, it, behind)| !it.is_told && (it.outcome.is_some() || behind.is_none()))
     }
 
-    /// The hosts that alone may know how some call has ended.
-    pub(crate) fn senders(&self) -> BTreeSet<HostId> {
-        self.pending().filter_map(|it| Some(it.claim?.0.host)).collect()
+    /// Whether this host alone may know how some call has ended.
+    pub(crate) fn await_word_of(&self, host: HostId) -> bool {
+        self.pending().any(|it| it.claim.is_some_and(|(claim, _)| claim.host == host))
     }
 
     pub(super) fn make(&mut self, call: &NewCall, digest: Digest, made_at: Duration) {

@@ -31,15 +31,18 @@ impl Ledger {
 
     /// The app's time to finish its calls, if it is now to be told of the close.
     pub(crate) fn last_turn_due(&self) -> Option<Duration> {
-        self.closing_time.filter(|_| self.finishing.is_some_and(|it| it.last_turn_until.is_none()))
+        self.closing_time.filter(|_| self.finishing.is_some() && !self.has_had_last_turn())
+    }
+
+    pub(crate) fn has_had_last_turn(&self) -> bool {
+        self.finishing.is_some_and(|it| it.last_turn_until.is_some())
     }
 
     /// Whether a close would keep an answer, a result or its last turn from the app.
     pub(crate) fn app_awaits_more(&self) -> bool {
-        let has_had_last_turn = self.finishing.is_some_and(|it| it.last_turn_until.is_some());
         self.unanswered_effects() > 0
             || self.calls.are_under_way()
-            || (self.closing_time.is_some() && !has_had_last_turn)
+            || (self.closing_time.is_some() && !self.has_had_last_turn())
     }
 
     pub(crate) fn takes_inputs(&self) -> bool {

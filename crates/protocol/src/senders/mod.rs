@@ -32,6 +32,8 @@ pub(crate) struct Sender {
     may_have_arrived: bool,
     /// Why the last request came to nothing.
     failure: Option<String>,
+    /// When the first and the last of the present run of requests that wrote nothing ended.
+    unsent: Option<(Time, Time)>,
     outcome: Option<CallOutcome>,
     /// The later source that has asked about it. No request is made from then on.
     asker: Option<HostId>,
@@ -52,9 +54,14 @@ impl Senders {
             open: BTreeSet::new(),
             may_have_arrived: claim.is_repeat,
             failure: None,
+            unsent: None,
             outcome: None,
             asker: None,
         });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn get(&self, call: Seq, term: Term) -> Option<&Sender> {
@@ -77,6 +84,12 @@ impl Senders {
         let sender = self.0.values_mut().find(|it| it.open.contains(&id))?;
         sender.on_end(now, id, end);
         Some((sender.asker?, sender.claim.0, sender.claim.1))
+    }
+
+    /// The longest that a call of this term has been failing to leave.
+    pub fn unsent_for(&self, term: Term) -> Duration {
+        let own = self.0.values().filter(|it| it.claim.1 == term && it.outcome.is_none());
+        own.filter_map(|it| it.unsent).map(|(first, last)| last.since(first)).max().unwrap_or_default()
     }
 
     /// Keeps those that a source may still ask about.
@@ -155,7 +168,9 @@ impl Sender {
             RequestEnd::Answered { answer, .. } => format!("the answer had status {}", answer.status),
             RequestEnd::Unsent(why) | RequestEnd::Invalid(why) | RequestEnd::Lost(why) => why.clone(),
         };
-        self.may_have_arrived |= matches!(end, RequestEnd::Answered { .. } | RequestEnd::Lost(_));
+        let has_written = matches!(end, RequestEnd::Answered { .. } | RequestEnd::Lost(_));
+        self.may_have_arrived |= has_written;
+        self.unsent = (!has_written).then(|| (self.unsent.map_or(now, |(first, _)| first), now));
         self.outcome = match (end, &mut self.repeats) {
             (RequestEnd::Invalid(why), _) if !self.may_have_arrived && self.open.is_empty() => {
                 Some(CallOutcome::NotSent(why))

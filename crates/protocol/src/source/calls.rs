@@ -29,6 +29,8 @@ pub(super) struct CallQueues {
     pending: BTreeMap<Seq, Pending>,
     /// The results that have been queued for the app, each with its [`OpenCall::retellings`].
     queued: BTreeSet<(Seq, u32)>,
+    /// As of the last poll, the longest that a call has been failing to leave. Another host may do better.
+    pub unsent_for: Duration,
 }
 
 /// A call without a committed outcome.
@@ -76,6 +78,7 @@ impl CallQueues {
         notes: &mut Vec<Note>,
     ) {
         let ledger = calling.committed;
+        self.unsent_for = ctx.senders().unsent_for(calling.term);
         self.pending.retain(|&call, _| ledger.calls.get(call).is_some_and(|it| it.outcome.is_none()));
         for (call, open, behind) in ledger.calls.iter().filter(|(_, it, _)| it.outcome.is_none()) {
             let pending = self.pending.entry(call).or_insert_with(|| Pending::new(ctx.now, open, ledger));

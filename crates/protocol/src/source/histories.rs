@@ -35,9 +35,11 @@ impl Source {
         let (now, host) = (ctx.now, probe.member.host());
         probe.call.iter().for_each(|call| ctx.attempts().on_report(now, host, call));
         let open_effect = probe.call.as_ref().and_then(|call| call.open_effect(host));
+        let has_claims = probe.call.as_ref().is_some_and(|call| call.has_claims);
         let is_calling = open_effect > member.ledger().map(|it| it.effects.settled())
             || ctx.attempts().kept.are_wanted_of(host, self.last_answered())
-            || member.ledger().is_some_and(|it| it.calls.senders().contains(&host));
+            || (has_claims
+                && member.ledger().is_some_and(|it| it.owes_calls() && it.calls.await_word_of(host)));
         let crew = member.consensus.crew();
         // It may have a sound base, and be invited back.
         if probe.committed.term < crew.reformed {

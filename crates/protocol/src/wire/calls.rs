@@ -28,6 +28,8 @@ pub struct CallState {
     /// No request was made in a later term, up to the end of `term`.
     pub called_in: Term,
     pub keepers: Vec<Keeper>,
+    /// It remembers what it did under a claim to a call, which a later source may have to ask about.
+    pub has_claims: bool,
 }
 
 impl CallState {

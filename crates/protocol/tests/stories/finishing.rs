@@ -13,12 +13,12 @@ fn untold(stage: &mut Stage) -> Option<Untold> {
     stage.status(source).unwrap().untold
 }
 
-fn begin_close(stage: &mut Stage) {
+pub fn begin_close(stage: &mut Stage) {
     stage.close(false);
     stage.await_state(|state| *state == State::Finishing);
 }
 
-fn log_saving(stage: &mut Stage, saving: Saving) {
+pub fn log_saving(stage: &mut Stage, saving: Saving) {
     let request = Request::LogSaving { session: stage.spec.id(), saving };
     stage.run_until("that is logged", |stage| {
         stage.source().is_some_and(|source| stage.operate(source, request.clone()) == Response::Done)

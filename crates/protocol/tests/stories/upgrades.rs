@@ -28,7 +28,7 @@ fn ask_for(stage: &mut Stage, milliseconds: u64, number: u64, bundle: BundleHash
 }
 
 #[track_caller]
-fn upgrade(stage: &mut Stage, number: u64, bundle: BundleHash) {
+pub fn upgrade(stage: &mut Stage, number: u64, bundle: BundleHash) {
     assert_eq!(ask_for(stage, 10_000, number, bundle), Response::Done);
 }
 

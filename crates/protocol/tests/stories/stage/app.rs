@@ -12,6 +12,10 @@ pub const MIB: usize = 1 << 20;
 pub const BROKEN: BundleHash = [0xbb; 32];
 pub const EXPIRY: Duration = Duration::from_secs(10);
 
+/// A version that wants a last turn, in which it makes a call.
+pub const WITH_LAST_TURN: BundleHash = [0xcc; 32];
+pub const CLOSING_TIME: Duration = Duration::from_secs(12);
+
 /// Events on which the app fails.
 #[derive(Clone, Copy)]
 pub struct Defect {
@@ -31,6 +35,7 @@ pub struct Tally {
     is_loading: bool,
     /// Each answer makes another effect.
     is_polling: bool,
+    has_last_turn: bool,
     /// The clients and tickets of the inputs that it will finish with as the service answers.
     awaiting: VecDeque<(ClientId, u64)>,
     /// Every event that was used up, and whether its turn finished.
@@ -68,6 +73,10 @@ impl App for Tally {
         if matches!(event, Event::Answer { .. }) && self.is_polling {
             emitted.push(Emission::Effect(Effect { path: "/".into(), body: "poll".into() }));
         }
+        self.has_last_turn |= *event == Event::Upgrade { bundle: WITH_LAST_TURN };
+        if let Event::Closing { .. } = event {
+            emitted.push(call(b"call orders"));
+        }
         let Event::Input { client, payload } = event else { return Ok(()) };
         self.digest = self.digest.chain(payload);
         emitted.push(Emission::Output { to: Some(*client), payload: self.digest.to_string().into() });
@@ -82,6 +91,10 @@ impl App for Tally {
             Some(b"load") => {
                 self.is_loading = true;
                 emitted.push(Emission::Effect(Effect { path: "/".into(), body: payload.clone() }))
+            }
+            Some(b"call") => emitted.push(call(payload)),
+            Some(b"give-up") => {
+                emitted.push(Emission::GiveUp(Seq(str::from_utf8(&payload[8..]).unwrap().parse().unwrap())))
             }
             Some(b"broadcast") => emitted.push(Emission::Output { to: None, payload: payload.clone() }),
             Some(b"job") => {
@@ -136,6 +149,10 @@ impl App for Tally {
         Policy { client_expiry: EXPIRY, ..Policy::default() }
     }
 
+    fn closing_time(&self) -> Option<Duration> {
+        self.has_last_turn.then_some(CLOSING_TIME)
+    }
+
     fn holds_inputs(&self) -> bool {
         self.is_loading || self.steps > 0
     }
@@ -151,6 +168,15 @@ impl App for Tally {
     fn digest_slice(&self, _: u64) -> u64 {
         self.digest.0
     }
+}
+
+/// For `call SERVICE`, which a timeout in milliseconds may follow. A call to `photographs` has the largest body.
+fn call(input: &[u8]) -> Emission {
+    let mut words = str::from_utf8(input).unwrap().split(' ').skip(1);
+    let service = words.next().unwrap().to_owned();
+    let timeout = words.next().map(|it| Duration::from_millis(it.parse().unwrap()));
+    let body = vec![7; if service == "photographs" { MAX_CALL_BODY } else { 1 }].into();
+    Emission::Call(NewCall { service, body, timeout, ..NewCall::default() }.into())
 }
 
 impl Tally {

@@ -135,6 +135,11 @@ impl statite_simhost::Host for Surroundings<'_> {
         Ok(())
     }
 
+    fn request(&mut self, request: CallRequest) -> Done {
+        self.stage.requests.push((self.number, request));
+        Ok(())
+    }
+
     fn advise(&mut self, _: SessionId, situation: Situation) -> Advice {
         self.stage.advise(&situation)
     }

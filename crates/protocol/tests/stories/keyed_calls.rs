@@ -1,0 +1,112 @@
+//! A named service that honours keys has its calls repeated, by what its statuses and headers say.
+
+use std::time::Duration;
+
+use statite_protocol::{CallOutcome, Event, HttpAnswer, Input, RequestEnd};
+
+use crate::calls::{await_requests, calling, end, requests, status, told};
+use crate::stage::Stage;
+
+fn lost() -> RequestEnd {
+    RequestEnd::Lost("the connection broke".into())
+}
+
+#[test]
+fn a_call_is_repeated_under_one_key_after_a_lost_answer_or_silence() {
+    let causes: [fn(&mut Stage); 5] = [
+        |stage| end(stage, 0, status(504)),
+        |stage| end(stage, 0, lost()),
+        |stage| stage.kill(0),
+        Stage::cut_power,
+        |stage| stage.run(5000),
+    ];
+    for cause in causes {
+        let (mut stage, _) = calling(&["call keyed", "call keyed"]);
+        cause(&mut stage);
+        await_requests(&mut stage, 2);
+        end(&mut stage, 1, status(201));
+        let keys = Vec::from_iter(stage.requests.iter().map(|(_, it)| it.key.clone()));
+        assert!(keys[0] == keys[1] && keys[1] != keys[2], "{keys:?}");
+        assert_eq!(told(&mut stage), "1: 201");
+    }
+}
+
+#[test]
+fn a_handover_repeats_nothing() {
+    let (mut stage, _) = calling(&["call keyed"]);
+    stage.move_to(1);
+    stage.run(15_000);
+    end(&mut stage, 0, status(201));
+    assert_eq!((told(&mut stage), stage.requests.len()), ("1: 201".into(), 1));
+}
+
+/// H1808.
+#[test]
+fn an_errors_words_do_not_make_it_a_conflict_and_the_app_gets_its_headers() {
+    let (mut stage, _) = calling(&["call keyed"]);
+    end(&mut stage, 0, lost());
+    await_requests(&mut stage, 2);
+    let (headers, body) = (vec![("location".into(), "/7".into())], "a repair is in progress".into());
+    let answer = HttpAnswer { status: 422, headers, body, is_cut: false };
+    end(
+        &mut stage,
+        1,
+        RequestEnd::Answered { answer: answer.clone(), has_broken_off: false, retry_after: None },
+    );
+    let Some((Event::CallDone(result), _)) = stage.history().pop() else {
+        panic!("the app has not been told")
+    };
+    assert_eq!(result.outcome, CallOutcome::Answered(answer));
+}
+
+#[test]
+fn a_conflict_is_an_answer_only_if_no_other_request_may_be_running() {
+    let (mut stage, _) = calling(&["call keyed", "call keyed"]);
+    end(&mut stage, 0, status(409));
+    stage.restart_source();
+    await_requests(&mut stage, 3);
+    end(&mut stage, 2, status(409));
+    await_requests(&mut stage, 4);
+    end(&mut stage, 3, status(201));
+    assert_eq!(told(&mut stage), "1: 409, 2: 201");
+}
+
+#[test]
+fn a_wait_that_the_service_asks_for_holds_across_a_handover() {
+    let (mut stage, _) = calling(&["call keyed"]);
+    let (answer, retry_after) =
+        (HttpAnswer { status: 429, ..HttpAnswer::default() }, Some(Duration::from_secs(9)));
+    let start = stage.now;
+    end(&mut stage, 0, RequestEnd::Answered { answer, has_broken_off: false, retry_after });
+    stage.move_to(1);
+    await_requests(&mut stage, 2);
+    assert_eq!((requests(&stage), (stage.now - start) / 1000), (vec![(0, 1), (1, 1)], 9));
+}
+
+#[test]
+fn it_is_unknown_at_its_deadline() {
+    let (mut stage, _) = calling(&["call keyed 1000"]);
+    stage.run(1000);
+    end(&mut stage, 0, status(503));
+    assert_eq!((told(&mut stage), stage.requests.len()), ("1: unknown".into(), 1));
+}
+
+#[test]
+fn a_call_is_repeated_only_if_its_service_honoured_keys_when_it_was_first_sent_and_still_does() {
+    for (call, keyed, loses_source) in [
+        ("call keyed", "", false),
+        ("call keyed", "", true),
+        ("call orders", "orders", false),
+        ("call orders", "orders", true),
+    ] {
+        let (mut stage, _) = calling(&[call]);
+        stage.hosts.iter_mut().for_each(|it| it.inbox.push_back(Input::KeyedServices([keyed.into()].into())));
+        if loses_source {
+            stage.kill(0)
+        } else {
+            end(&mut stage, 0, lost())
+        }
+        stage.run(10_000);
+        assert_eq!((told(&mut stage), stage.requests.len()), ("1: unknown".into(), 1));
+    }
+}
