@@ -44,6 +44,18 @@ STATITE_HANDLER(statite_timer)(uint64_t id);
 /* The service answered an effect. Answers arrive in order, and the payload is the body. */
 STATITE_HANDLER(statite_answer)(uint64_t effect, uint32_t status, size_t len);
 
+/* A call's result, once for each. `status` is the service's, and the payload its body. With these two the payload is the
+ * reason. After STATITE_UNKNOWN, later calls to that service wait until statite_call_give_up. */
+enum {
+    /* No byte of the call has left, and none will. */
+    STATITE_NOT_SENT = -1,
+    /* The service may have carried the call out, or may yet. */
+    STATITE_UNKNOWN = -2,
+};
+STATITE_HANDLER(statite_call_done)(uint64_t call, int32_t status, size_t len);
+/* The session is being closed. No input follows, and the app has so many nanoseconds for the results of its calls. */
+STATITE_HANDLER(statite_closing)(uint64_t within);
+
 /* Only for `statite session upgrade`. The running version gives its data with statite_export_data, and the new one
  * gets it as its payload, of any length, in place of statite_start. If either fails, the old version carries on. */
 STATITE_HANDLER(statite_export)(void);
@@ -119,8 +131,26 @@ int32_t statite_asset_read(const char *name, size_t name_len, size_t offset, voi
 /* service: posts `body` to `path` once this turn is safe. Returns the effect's number, or why not. */
 STATITE_CALL(effect)
 int64_t statite_effect(const char *path, size_t path_len, const void *body, size_t body_len);
-/* In `statite_answer`, 1 if the payload is only the start of the service's body. The status is the true one. */
+/* In `statite_answer` and `statite_call_done`, 1 if the payload is only the start of the service's body. The status is the true one. */
 STATITE_CALL(answer_is_cut) uint32_t statite_answer_is_cut(void);
+
+/* services: calls a service that statite.toml names, once this turn is safe. `body` may be up to 12 MiB. `timeout` is in
+ * nanoseconds, or 0 for none. Returns the call's number, or why not. */
+struct statite_header {
+    const char *name;
+    size_t name_len;
+    const char *value;
+    size_t value_len;
+};
+STATITE_CALL(call)
+int64_t statite_call(const char *service, size_t service_len, const char *method, size_t method_len, const char *path,
+                     size_t path_len, const struct statite_header *headers, size_t header_count, const void *body,
+                     size_t body_len, uint64_t timeout);
+/* Lets later calls overtake one whose outcome is unknown. Returns 0, or why not. */
+STATITE_CALL(call_give_up) int32_t statite_call_give_up(uint64_t call);
+/* In `statite_call_done`: copies up to `capacity` bytes of the answer's headers, each a line of the form `name: value`,
+ * and returns their whole length. */
+STATITE_CALL(answer_headers) size_t statite_answer_headers(void *into, size_t capacity);
 
 /* Has a worker that statite.toml names run a job, once this turn is safe. `args` may be up to 1 MiB. Unless `continues`
  * is 0, the job needs the state that this worker's previous job left. Returns the job's number, or why not. */

@@ -24,7 +24,7 @@ manifest = tomllib.load(sys.stdin.buffer)
 grants = {**manifest.get("capabilities", {}), "workers": manifest.get("workers")}
 print(*(name for name, value in grants.items() if value))' <statite.toml)
 grants=
-for capability in log probe service timers workers; do
+for capability in log probe service services timers workers; do
     case " $STATITE_GRANTS " in *" $capability "*) grants="$grants -DGRANTS_$capability" ;; esac
 done
 

@@ -2,12 +2,14 @@
 // runtime.c calls this function with the host calls, and sends each event to the object that it returns.
 (host) => {
   const DECLINED = [
-    "the message is over 64 KiB, or the job's arguments or the transient output are over 1 MiB",
-    "too many outputs in one turn, timers, or unanswered effects or jobs",
-    "the path is not allowed, or the call cannot be made here",
-    "there is no such asset or worker",
+    "the message is over 64 KiB, the job's arguments or the transient output are over 1 MiB, or the call is over 12 MiB",
+    "too many outputs in one turn, timers, or unanswered effects, calls or jobs",
+    "the method, header or path is not allowed, or the call cannot be made here",
+    "there is no such asset, worker or service",
   ];
   const JOB_STATUSES = ["done", "failed", "timedOut", "cancelled", "unavailable"];
+  // By the status that stands for each.
+  const UNANSWERED = { "-1": "notSent", "-2": "unknown" };
   const DEPARTURES = ["away", "expired", "fell_behind", "barred"];
   const NANOSECONDS_PER_MS = 1e6;
   // 200 years, which keeps deadlines within 64 bits.
@@ -23,6 +25,7 @@
 
   const timers = new Map();
   const effects = new Map();
+  const calls = new Map();
   const submitted = new Map();
   const unhandled = new Map();
   // For each rejected promise that an interval's callback has returned, how many more of its ticks may fail.
@@ -125,6 +128,46 @@
     return value;
   }
 
+  function call(service, path, { json, body, method, headers = {}, timeout } = {}) {
+    if (timeout !== undefined && !(timeout > 0)) throw new RangeError(`expected a timeout above 0, not ${show(timeout)}`);
+    const fields = Object.entries(headers);
+    if (json !== undefined) {
+      body = JSON.stringify(json);
+      if (!fields.some(([name]) => name.toLowerCase() === "content-type")) fields.push(["content-type", "application/json"]);
+    }
+    const parts = [service, method ?? (body === undefined ? "GET" : "POST"), path, body ?? ""].map(bytes);
+    const wait = Math.ceil(Math.min(timeout ?? 0, LONGEST_DELAY_MS) * NANOSECONDS_PER_MS);
+    const number = checked(granted(host.call, "services")(...parts, wait, ...fields.flat().map((it) => bytes(String(it)))));
+    return new Promise((resolve) => calls.set(number, resolve));
+  }
+
+  function answerHeaders() {
+    const [text, headers] = [new Uint8Array(host.answer_headers(new Uint8Array())), Object.create(null)];
+    host.answer_headers(text);
+    for (const [, name, value] of host.decode(text).matchAll(/([^:\n]+): ([^\n]*)/g)) {
+      headers[name] = name in headers ? `${headers[name]}, ${value}` : value;
+    }
+    return headers;
+  }
+
+  function callResult(number, status, body, cut) {
+    const outcome = UNANSWERED[status];
+    const giveUp = () => void checked(host.call_give_up(number));
+    if (outcome) return { outcome, ok: false, why: body ? host.decode(body) : exhausted.message, giveUp };
+    // An answer that there is no room for must not pass for a call that has failed.
+    [body, cut] = body ? [body, cut] : [new Uint8Array(), true];
+    const text = () => host.decode(body);
+    const json = () => JSON.parse(text());
+    return { outcome: "answered", ok: status >= 200 && status < 300, status, headers: answerHeaders(), body, cut, text, json };
+  }
+
+  // Nothing waits for a call that an earlier version made.
+  function callDone(number, ...details) {
+    const [result, resolve] = [callResult(number, ...details), take(calls, number)];
+    if (resolve) resolve(result);
+    else app.then((main) => watched(main.inheritedCall?.(result)));
+  }
+
   globalThis.statite = {
     text: (value) => host.decode(bytes(value)),
     bytes,
@@ -134,6 +177,7 @@
     broadcastTransient: (...rest) => void checked(host.broadcast_transient(...transient(...rest))),
     clock: () => host.clock() / NANOSECONDS_PER_MS,
     asset,
+    call,
     probe: () => granted(host.probe, "probe")(),
     random(length) {
       const result = new Uint8Array(length);
@@ -368,6 +412,11 @@
     timer,
     // Nothing waits for an answer that an earlier version asked for.
     answer: (effect, status, body, cut) => take(effects, effect)?.(body ? { status, body, cut } : Promise.reject(exhausted)),
+    callDone,
+    closing: (within) => void app.then((main) => watched(main.closing?.(within / NANOSECONDS_PER_MS)), () => {}),
+    get wantsClosing() {
+      return wants("closing");
+    },
     jobDone: (job, status, body) =>
       take(submitted, job)?.(body ? { status: JOB_STATUSES[status], body } : Promise.reject(exhausted)),
     startWorker: (name) => import(`workers/${host.decode(name)}.js`).then((module) => (worker = module)),
@@ -395,7 +444,7 @@
       if (isPastFirstTurn) suspendForUnhandled();
       else if (unhandled.size > 0) throwUnhandled();
       isPastFirstTurn = isRetry = hasRunOut = false;
-      if (!loaded && effects.size + submitted.size === 0 && host.clock() > loadEndsAt) host.hold_inputs(0);
+      if (!loaded && effects.size + calls.size + submitted.size === 0 && host.clock() > loadEndsAt) host.hold_inputs(0);
       if (isUpgrading) throw "`importData` cannot wait for a later turn";
       if (isInJob) throw "the job waits for something that will not come";
     },

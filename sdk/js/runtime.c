@@ -330,6 +330,31 @@ HOST_CALL(effect) {
 }
 #endif
 
+#ifdef GRANTS_services
+/* After the service, method, path, body and timeout come each header's name and value. */
+HOST_CALL(call) {
+    enum { BEFORE_HEADERS = 5 };
+    Bytes service = bytes(argv[0]), method = bytes(argv[1]), path = bytes(argv[2]), body = bytes(argv[3]);
+    size_t count = (argc - BEFORE_HEADERS) / 2;
+    struct statite_header *headers = allocate(count * sizeof *headers);
+    for (size_t i = 0; i < count; i++) {
+        Bytes name = bytes(argv[BEFORE_HEADERS + 2 * i]), value = bytes(argv[BEFORE_HEADERS + 2 * i + 1]);
+        headers[i] = (struct statite_header){(const char *)name.at, name.len, (const char *)value.at, value.len};
+    }
+    int64_t call = statite_call((const char *)service.at, service.len, (const char *)method.at, method.len,
+                                (const char *)path.at, path.len, headers, count, body.at, body.len, number(argv[4]));
+    js_free(js, headers);
+    return JS_NewInt64(js, call);
+}
+
+HOST_CALL(call_give_up) { return JS_NewInt32(js, statite_call_give_up(number(argv[0]))); }
+
+HOST_CALL(answer_headers) {
+    Bytes into = bytes(argv[0]);
+    return JS_NewInt64(js, statite_answer_headers(into.at, into.len));
+}
+#endif
+
 /* These are the app's own jobs. Everywhere else in this file, a job is QuickJS's: the next step of a promise. */
 #ifdef GRANTS_workers
 HOST_CALL(job_submit) {
@@ -364,6 +389,9 @@ static const JSCFunctionListEntry host_calls[] = {
 #endif
 #ifdef GRANTS_service
     ENTRY(effect),
+#endif
+#ifdef GRANTS_services
+    ENTRY(call), ENTRY(call_give_up), ENTRY(answer_headers),
 #endif
 };
 
@@ -630,6 +658,18 @@ void statite_worker_start(size_t len) {
 
 void statite_job_run(uint32_t flags, size_t len) { turn("runJob", 2, (JSValue[]){JS_NewUint32(js, flags), payload(len)}); }
 #endif
+
+#ifdef GRANTS_services
+void statite_call_done(uint64_t call, int32_t status, size_t len) {
+    JSValue body = answer_if_it_fits(len);
+    JSValue cut = JS_NewBool(js, statite_answer_is_cut());
+    turn("callDone", 4, (JSValue[]){JS_NewInt64(js, call), JS_NewInt32(js, status), body, cut});
+}
+#endif
+
+void statite_closing(uint64_t within) {
+    if (JS_ToBool(js, get("wantsClosing"))) turn("closing", 1, (JSValue[]){JS_NewFloat64(js, within)});
+}
 
 void statite_answer(uint64_t effect, uint32_t status, size_t len) {
     JSValue body = answer_if_it_fits(len);

@@ -10,7 +10,7 @@ use std::{fs, thread};
 use miette::{IntoDiagnostic, Result, WrapErr};
 use statite_admin::Operator;
 use statite_client::ClusterKey;
-use statite_cluster::{Cluster, ClusterFile, read_secret, write_secret};
+use statite_cluster::{Cluster, ClusterFile, Services, read_secret, write_secret};
 use statite_lab::report::Report;
 use statite_lab::scenario::{Expect, Scenario};
 use statite_lab::{Lab, Options, StationAccess};
@@ -39,7 +39,7 @@ pub struct LocalCluster<'a> {
 
 impl<'a> LocalCluster<'a> {
     /// Returns once the hosts and stations answer, and `directory` has all that commands need to reach them.
-    pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console) -> Result<Self> {
+    pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console, (services, secrets): (Services, PathBuf)) -> Result<Self> {
         let lock = lock(directory)?;
         make_room(directory)?;
         scenario.expect = Expect { timing: false, ..Expect::default() };
@@ -49,7 +49,7 @@ impl<'a> LocalCluster<'a> {
         let (path, known_mark) = (directory.to_owned(), own_mark.clone());
         let tidy = move || known_mark.get().into_iter().for_each(|mark| remove_files(&path, mark));
         let lab =
-            interrupts::start_lab(scenario, Options { gateways, ..Options::new(name, directory)? }, tidy)?;
+            interrupts::start_lab(scenario, Options { gateways, services, secrets, ..Options::new(name, directory)? }, tidy)?;
 
         let (inner, key) = lab.cluster();
         let site_binds = sky

@@ -15,6 +15,7 @@ mod progress;
 mod project;
 mod scenario_args;
 mod server;
+mod service_args;
 mod story;
 
 use std::io::{self, Write};

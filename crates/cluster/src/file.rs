@@ -14,6 +14,7 @@ use statite_net::{
 use statite_sky::{SiteName, SkyConfig, StationId};
 
 use crate::revoked::Revoked;
+use crate::services::Services;
 use crate::signature_line::{self, SignedPart};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +51,9 @@ pub struct ClusterFile {
     pub revoked: Revoked,
     pub book: AddressBook,
     pub sky: SkyConfig,
+    /// The outside services that apps may call, by name.
+    #[serde(default, skip_serializing_if = "Services::is_empty")]
+    pub services: Services,
 }
 
 fn default_mtu() -> u16 {
@@ -87,6 +91,7 @@ impl ClusterFile {
             revoked,
             book,
             sky,
+            services: Services::new(),
         }
     }
 

@@ -26,6 +26,9 @@ pub struct HostConfig {
     pub cluster: PathBuf,
     /// This host's certificate and private key.
     pub credentials: PathBuf,
+    /// The directory with the secrets that the cluster file's services name. They are read for each call.
+    #[serde(default = "default_secrets")]
+    pub secrets: PathBuf,
     /// Where logs are kept. Every acknowledgement waits for a sync on a disk like this one.
     pub log_directory: PathBuf,
     /// Where bases and bundles are kept.
@@ -179,6 +182,10 @@ fn within<T: PartialOrd + Debug>(name: &str, value: T, range: RangeInclusive<T>)
     range.contains(&value).then_some(()).ok_or_else(problem)
 }
 
+fn default_secrets() -> PathBuf {
+    "secrets".into()
+}
+
 fn default_file_pool_mib() -> u64 {
     statite_store::Settings::default().file_pool_bytes >> 20
 }
@@ -199,6 +206,7 @@ impl HostConfig {
             cell: 0,
             cluster,
             credentials,
+            secrets: default_secrets(),
             log_directory: data.join("log"),
             base_directory: data.join("bases"),
             share_file_pool: false,
@@ -218,8 +226,8 @@ impl HostConfig {
             fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|cause| ConfigError::Syntax { path: path.into(), cause: Box::new(cause) })?;
-        let Self { cluster, credentials, log_directory, base_directory, .. } = &mut config;
-        for relative in [cluster, credentials, log_directory, base_directory] {
+        let Self { cluster, credentials, secrets, log_directory, base_directory, .. } = &mut config;
+        for relative in [cluster, credentials, secrets, log_directory, base_directory] {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
         }
         config.check_ranges().map_err(|problem| ConfigError::OutOfRange { path: path.into(), problem })?;

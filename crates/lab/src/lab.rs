@@ -48,6 +48,9 @@ pub struct Options {
     pub place: Option<Place>,
     /// The periods in which the scenario's load exceeds capacity, as computed by the dry-run crate.
     pub overloads: Vec<Overload>,
+    /// The cluster file's named services, and the directory of their secrets.
+    pub services: statite_cluster::Services,
+    pub secrets: PathBuf,
 }
 
 /// A scenario whose hosts are running. Dropping it ends them and removes their data.
@@ -85,6 +88,8 @@ impl Options {
             gateways: Vec::new(),
             place: None,
             overloads: Vec::new(),
+            services: Default::default(),
+            secrets: PathBuf::new(),
         })
     }
 
@@ -130,6 +135,8 @@ impl Lab {
             terminals: terminals(&fleet, &plans),
             gateways: options.gateways.clone(),
             program: &options.program,
+            services: &options.services,
+            secrets: &options.secrets,
             output: &out.join("hosts"),
         })?;
         let sink = Sink::start(fleet.place.listen_at(fleet.place.sink()), clock, host_reports.clone())

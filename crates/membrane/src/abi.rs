@@ -37,6 +37,8 @@ pub(crate) const IMPORT: Function = function("statite_import", &[I32], &[], None
 pub(crate) const RETRY: Function = function("statite_retry", &[I32], &[I32], None);
 pub(crate) const COLLECT: Function = function("statite_collect", &[], &[], None);
 pub(crate) const JOB_DONE: Function = function("statite_job_done", &[I64, I32, I32], &[], None);
+pub(crate) const CALL_DONE: Function = function("statite_call_done", &[I64, I32, I32], &[], None);
+pub(crate) const CLOSING: Function = function("statite_closing", &[I64], &[], None);
 /// These two are called in a worker, and never in the session's own instance.
 pub(crate) const WORKER_START: Function = function("statite_worker_start", &[I32], &[], None);
 pub(crate) const JOB_RUN: Function = function("statite_job_run", &[I32, I32], &[], None);
@@ -55,6 +57,8 @@ pub(crate) const HANDLERS: &[Function] = &[
     JOB_DONE,
     WORKER_START,
     JOB_RUN,
+    CALL_DONE,
+    CLOSING,
 ];
 
 /// In an app that exports [`COLLECT`], the turns of this timer call that handler.
@@ -86,6 +90,9 @@ pub(crate) const HOST_CALLS: &[Function] = &[
     function("asset_read", &[I32, I32, I32, I32, I32], &[I32], Some(Assets)),
     function("effect", &[I32, I32, I32, I32], &[I64], Some(Service)),
     function("answer_is_cut", &[], &[I32], None),
+    function("call", &[I32, I32, I32, I32, I32, I32, I32, I32, I32, I32, I64], &[I64], Some(Services)),
+    function("call_give_up", &[I64], &[I32], None),
+    function("answer_headers", &[I32, I32], &[I32], None),
     function("export_data", &[I32, I32], &[I32], None),
     function("hold_inputs", &[I32], &[], None),
     function("inputs_held", &[], &[I32], None),
@@ -111,9 +118,9 @@ pub(crate) enum Declined {
 pub mod limits {
     /// Bytes in one output or one effect's body.
     pub const MESSAGE_BYTES: usize = statite_protocol::MAX_PAYLOAD;
-    /// Outputs, effects and jobs in one turn.
+    /// Outputs, effects, calls and jobs in one turn.
     pub const TURN_EMISSIONS: usize = 1024;
-    /// Their bytes, taken together.
+    /// Their bytes, taken together, without those of calls.
     pub const TURN_EMITTED_BYTES: usize = 1 << 20;
     /// Bytes of clock readings, probes and randomness in one turn, which all go into its log entry.
     pub const TURN_TAPE_BYTES: usize = 64 << 10;
@@ -121,6 +128,7 @@ pub mod limits {
     pub const TURN_LOG_BYTES: usize = 64 << 10;
     /// Bytes in an effect's path, or in that of an open asset.
     pub const PATH_BYTES: usize = 1024;
+    pub const CALL_HEADERS: u32 = 64;
     pub const UNANSWERED_EFFECTS: u64 = 256;
     pub const JOB_ARGUMENT_BYTES: usize = TURN_EMITTED_BYTES;
     /// The arguments of all jobs that await their results.

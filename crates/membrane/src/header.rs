@@ -39,6 +39,7 @@ impl Header {
             cannot_close: _,
             process,
             jobs,
+            awaited_calls,
         } = state;
         let start = (bundle, memory_len, globals, started, clock, timers, effects_emitted, effects_answered);
         if is_first_revision {
@@ -57,6 +58,9 @@ impl Header {
         bytes.extend(Some(*closed).filter(|&it| it != 0));
         if jobs.has_any() {
             bytes = append(jobs, bytes);
+        }
+        if !awaited_calls.is_empty() {
+            bytes = append(awaited_calls, bytes);
         }
         xxh3_64(&bytes)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use statite_protocol::{Event, JobResult, Presence, Removal};
+use statite_protocol::{CallOutcome, Event, JobResult, Presence, Removal};
 use wasmtime::{Extern, Global, Linker, Module, Result, Store, TypedFunc, Val, WasmParams, WasmResults};
 
 use crate::{
@@ -13,6 +13,10 @@ use crate::{
 
 /// A service's own 502 is repeated, so an app sees this status only in place of a success that it cannot be given.
 const BAD_GATEWAY: u16 = 502;
+
+/// In place of the status of a call that has no answer.
+const NOT_SENT: i32 = -1;
+const UNKNOWN: i32 = -2;
 
 type Handler<Params> = Option<TypedFunc<Params, ()>>;
 
@@ -31,6 +35,8 @@ pub(crate) struct Instance {
     retry: Option<TypedFunc<i32, i32>>,
     collect: Handler<()>,
     job_done: Handler<(u64, u32, u32)>,
+    call_done: Handler<(u64, i32, u32)>,
+    closing: Handler<u64>,
     worker_start: Handler<u32>,
     job_run: Handler<(u32, u32)>,
     main: Handler<()>,
@@ -71,6 +77,8 @@ impl Instance {
             retry: handler(store, instance, abi::RETRY.name)?,
             collect: handler(store, instance, abi::COLLECT.name)?,
             job_done: handler(store, instance, abi::JOB_DONE.name)?,
+            call_done: handler(store, instance, abi::CALL_DONE.name)?,
+            closing: handler(store, instance, abi::CLOSING.name)?,
             worker_start: handler(store, instance, abi::WORKER_START.name)?,
             job_run: handler(store, instance, abi::JOB_RUN.name)?,
             main: handler(store, instance, abi::MAIN.name)?,
@@ -127,6 +135,20 @@ impl Instance {
                 let JobResult { job, status, body } = store.data().state.jobs.as_told(result);
                 self.call(store, &self.job_done, (job.0, status as u32, body.len() as u32))
             }
+            Event::CallDone(result) => {
+                let turn = &mut store.data_mut().turn;
+                let status = match &result.outcome {
+                    CallOutcome::Answered(answer) => {
+                        (turn.is_answer_cut, turn.answer_headers) = (answer.is_cut, answer.headers.clone());
+                        answer.status.into()
+                    }
+                    CallOutcome::NotSent(_) => NOT_SENT,
+                    CallOutcome::Unknown(_) => UNKNOWN,
+                };
+                let len = turn.payload.len() as u32;
+                self.call(store, &self.call_done, (result.call.0, status, len))
+            }
+            Event::Closing { within } => self.call(store, &self.closing, within.as_nanos() as u64),
             // Both versions are called: the old one to export its data, and then the new one to import it, in place of its start.
             Event::Upgrade { .. } if store.data().turn.exported.is_some() => {
                 self.call(store, &self.export, ())
@@ -153,6 +175,10 @@ impl Instance {
 
     pub fn follows_presence(&self) -> bool {
         self.left.is_some() || self.returned.is_some()
+    }
+
+    pub fn has_last_turn(&self) -> bool {
+        self.closing.is_some()
     }
 
     pub fn can_collect(&self) -> bool {
@@ -225,6 +251,10 @@ impl Instance {
 pub(crate) fn payload_of(event: &Event, state: &State) -> Bytes {
     match event {
         Event::JobDone(result) => state.jobs.as_told(result).body,
+        Event::CallDone(result) => match &result.outcome {
+            CallOutcome::Answered(answer) => answer.body.clone(),
+            CallOutcome::NotSent(why) | CallOutcome::Unknown(why) => why.clone().into(),
+        },
         _ => event.payload().cloned().unwrap_or_default(),
     }
 }

@@ -1,6 +1,6 @@
 //! The manifest: what an app may do and how much it may use. Nothing is granted by default.
 
-use std::{cell::Cell, collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+use std::{cell::Cell, collections::{BTreeMap, BTreeSet}, fmt, path::PathBuf, time::Duration};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,8 @@ use statite_protocol::{MOST_WORKERS, Policy};
 use url::{SyntaxViolation, Url};
 
 use crate::WorkerLimits;
+
+const MOST_SERVICES: usize = 8;
 
 /// An app's `statite.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -87,6 +89,9 @@ pub struct Capabilities {
     /// The one HTTP or HTTPS service that the app's effects reach, such as `http://10.0.0.7:8080/orders`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub service: Option<String>,
+    /// The services that the app calls, by their names in the cluster file. There may be up to 8.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub services: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -111,6 +116,10 @@ pub struct Limits {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub client_expiry: Duration,
+    /// How long the app has to finish its calls once it is told that its session is closing. The default is `"30s"`.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub closing_time: Option<Duration>,
 }
 
 impl Default for Limits {
@@ -122,12 +131,17 @@ impl Default for Limits {
             start_time: Duration::from_secs(10),
             suspend_after_failures,
             client_expiry,
+            closing_time: None,
         }
     }
 }
 
 impl Limits {
     const LONGEST_TURN: Duration = Duration::from_secs(300);
+
+    pub fn closing_time(&self) -> Duration {
+        self.closing_time.unwrap_or(Duration::from_secs(30))
+    }
 
     pub fn memory_bytes(&self) -> u64 {
         u64::from(self.memory_mib) << 20
@@ -146,6 +160,7 @@ pub enum Capability {
     Probe,
     Assets,
     Service,
+    Services,
 }
 
 impl Capability {
@@ -154,6 +169,7 @@ impl Capability {
         match self {
             Self::Assets => "assets = \"DIRECTORY\"".into(),
             Self::Service => "service = \"http://HOST:PORT\"".into(),
+            Self::Services => "services = [\"NAME\"]".into(),
             flag => format!("{flag} = true"),
         }
     }
@@ -171,6 +187,7 @@ impl fmt::Display for Capability {
             Self::Probe => "probe",
             Self::Assets => "assets",
             Self::Service => "service",
+            Self::Services => "services",
         })
     }
 }
@@ -178,7 +195,7 @@ impl fmt::Display for Capability {
 impl Capabilities {
     pub fn granted(&self) -> impl Iterator<Item = Capability> {
         use Capability::*;
-        [Clock, WallClock, Random, Timers, Output, Log, Probe, Assets, Service]
+        [Clock, WallClock, Random, Timers, Output, Log, Probe, Assets, Service, Services]
             .into_iter()
             .filter(|&it| self.grants(it))
     }
@@ -194,6 +211,7 @@ impl Capabilities {
             Capability::Probe => self.probe,
             Capability::Assets => self.assets.is_some(),
             Capability::Service => self.service.is_some(),
+            Capability::Services => !self.services.is_empty(),
         }
     }
 }
@@ -260,6 +278,10 @@ impl Manifest {
         require_memory("limits.memory_mib", limits.memory_mib)?;
         require_time("limits.turn_time", limits.turn_time)?;
         require_time("limits.start_time", limits.start_time)?;
+        require_time("limits.closing_time", limits.closing_time())?;
+        let services = &self.capabilities.services;
+        require(services.len() <= MOST_SERVICES, "capabilities.services", services, "at most 8 in number")?;
+        services.iter().try_for_each(|name| require_name("capabilities.services", name))?;
         require(workers.len() <= MOST_WORKERS, "workers", workers.keys(), "at most 8 in number")?;
         for (name, &WorkerLimits { memory_mib, job_time, start_time, unanswered_jobs: jobs }) in workers {
             require_name("workers.NAME", name)?;
@@ -334,7 +356,7 @@ mod tests {
     fn nothing_is_granted_by_default() {
         use Capability::*;
         let granted = parse("").unwrap().capabilities;
-        for capability in [Clock, WallClock, Random, Timers, Output, Log, Probe, Assets, Service] {
+        for capability in [Clock, WallClock, Random, Timers, Output, Log, Probe, Assets, Service, Services] {
             assert!(!granted.grants(capability), "{capability}");
         }
     }
@@ -367,6 +389,8 @@ mod tests {
             ("[capabilities]\nclocks = true", "clocks"),
             ("[capabilities]\nservice = 'ftp://host'", "capabilities.service"),
             ("[capabilities]\nservice = 'http://host/'", "capabilities.service"),
+            ("[capabilities]\nservices = ['http://host']", "capabilities.services"),
+            ("[limits]\nclosing_time = '301s'", "limits.closing_time"),
             ("[limits]\nmemory_mib = 5000", "limits.memory_mib"),
             ("[limits]\nturn_time = '0s'", "limits.turn_time"),
             ("[workers.a]\njob_time = '301s'", "workers.NAME.job_time"),

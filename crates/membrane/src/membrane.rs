@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use statite_protocol::{BundleHash, ClientId, Effect, Emission, Handling};
+use statite_protocol::{BundleHash, ClientId, Effect, Emission, Handling, Headers, OpenCalls};
 use statite_sys::thread_time;
 use wasmtime::{Memory, ResourceLimiter};
 
@@ -43,6 +43,8 @@ pub(crate) struct Membrane {
     pub clients: Option<Vec<ClientId>>,
     /// The known tickets of unfinished inputs, if the host has said. Only recording depends on it.
     pub tickets: Option<BTreeSet<(ClientId, u64)>>,
+    /// As of the end of the last turn. Only recording reads it.
+    pub open_calls: OpenCalls,
     pub worker: Option<Box<InWorker>>,
     bindings: Box<dyn Bindings>,
     /// Text that the app has begun to log but not ended with a newline. Empty between turns.
@@ -55,6 +57,7 @@ pub(crate) struct Membrane {
 pub(crate) struct Turn {
     pub payload: Bytes,
     pub is_answer_cut: bool,
+    pub answer_headers: Headers,
     /// In an input's turn, until the app has said that it continues.
     pub input_from: Option<ClientId>,
     /// The app has left work for the steps of a [retry](crate::unfinished).
@@ -81,6 +84,8 @@ pub(crate) struct Spent {
     emitted_bytes: usize,
     logged_bytes: usize,
     endings: u32,
+    pub calls: usize,
+    pub call_bytes: usize,
 }
 
 impl Membrane {
@@ -98,6 +103,7 @@ impl Membrane {
             reading: Reading::Nothing,
             clients: None,
             tickets: None,
+            open_calls: OpenCalls::default(),
             worker: None,
             bindings,
             line: Vec::new(),
@@ -109,6 +115,7 @@ impl Membrane {
     pub fn trade_host_side(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.bindings, &mut other.bindings);
         std::mem::swap(&mut self.clients, &mut other.clients);
+        std::mem::swap(&mut self.open_calls, &mut other.open_calls);
         std::mem::swap(&mut self.clock_estimate, &mut other.clock_estimate);
         std::mem::swap(&mut self.lacks_memory, &mut other.lacks_memory);
         std::mem::swap(&mut self.machine_lacks_memory, &mut other.machine_lacks_memory);
@@ -336,7 +343,7 @@ impl Membrane {
 
 /// Whether appending `path` to the granted address names something below that address and nothing else.
 /// The part of a service under `/.statite` is for hosts.
-fn stays_in_service(path: &str) -> bool {
+pub(crate) fn stays_in_service(path: &str) -> bool {
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"/-._~!$&'()*+,=:@%?".contains(&byte);
     let route = path.split('?').next().unwrap_or_default().to_ascii_lowercase();
     let hides_structure = ["%2e", "%2f", "%5c", "%25"].iter().any(|escape| route.contains(escape));

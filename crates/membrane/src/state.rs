@@ -36,6 +36,9 @@ pub(crate) struct State {
     pub process: Option<Process>,
     #[serde(default)]
     pub jobs: Submitted,
+    /// The calls to named services whose results the app has yet to be given.
+    #[serde(default)]
+    pub awaited_calls: BTreeSet<u64>,
 }
 
 impl State {

@@ -19,6 +19,8 @@ pub(crate) enum Kind {
     Unfinished = 15,
     /// This ticket was declined, because it is open already. Other tickets have no item.
     OpenTicket = 40,
+    /// The number of a call to a named service, or 0 if too many are open.
+    Call = 41,
 }
 
 /// A change in what an app sees, made since logs were first kept. A turn that depends on one has it as an item of one
@@ -104,7 +106,7 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
         while let [tag, rest @ ..] = tape
             && (Revision::Inodes as u8..=u8::MAX).contains(tag)
         {
-            let has_number = [Kind::Gone as u8, Kind::Unfinished as u8, Kind::OpenTicket as u8].contains(tag);
+            let has_number = [Kind::Gone, Kind::Unfinished, Kind::OpenTicket, Kind::Call].iter().any(|&it| it as u8 == *tag);
             tape = if has_number { rest.get(size_of::<u64>()..)? } else { rest };
         }
         let [tag] = take(&mut tape)?;
@@ -112,7 +114,7 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
             Kind::Clock => Reading::Clock,
             Kind::WallClock => Reading::WallClock,
             Kind::Probe => Reading::Probe,
-            Kind::Gone | Kind::Unfinished | Kind::OpenTicket => return None,
+            Kind::Gone | Kind::Unfinished | Kind::OpenTicket | Kind::Call => return None,
             Kind::Random => {
                 let length = u32::from_le_bytes(take(&mut tape)?) as usize;
                 return tape.split_off(..length).map(Reading::Random);

@@ -57,6 +57,7 @@ impl Unfinished {
                 | Event::Answer { .. }
                 | Event::CutAnswer { .. }
                 | Event::JobDone(_)
+                | Event::CallDone(_)
         );
         if self.is_retry(event) {
             self.failures = self.failures.saturating_add(1);

@@ -414,7 +414,7 @@ impl Attempts {
     pub fn stuck(&self, now: Time) -> Option<StuckCall> {
         let age = self.began?.age(now);
         let (effect, status, retry_in) = (self.effect, self.status, self.not_before.since(now));
-        (age >= STUCK_AFTER).then_some(StuckCall { effect, age, status, retry_in })
+        (age >= STUCK_AFTER).then_some(StuckCall { effect, age, status, retry_in, error: None })
     }
 }
 

@@ -25,6 +25,7 @@
 //! Each function here needs a capability in the app's manifest. A module that uses one without its
 //! grant is rejected when it is loaded.
 
+pub mod calls;
 #[doc(hidden)]
 pub mod glue;
 pub mod jobs;
@@ -62,6 +63,10 @@ pub trait App: Sized + 'static {
 
     /// The service answered the [`effect`] with this number. Answers arrive in order. See also [`answer_is_cut`].
     fn answer(&mut self, _effect: u64, _status: u16, _body: &[u8]) {}
+
+    /// The session is being closed. No input follows, and the app has this long for the results of its calls and
+    /// effects. It is called only with `closing` in [`app!`].
+    fn closing(&mut self, _within: Duration) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -86,9 +91,9 @@ impl Client {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Error {
     TooLarge,
-    /// Too many outputs in one turn, timers, or unanswered effects or jobs.
+    /// Too many outputs in one turn, timers, or unanswered effects, calls or jobs.
     TooMany,
-    /// A reserved timer id, a track over 15, a path that would leave the service, or a call that a worker cannot make.
+    /// A reserved timer id, a track over 15, a path that would leave the service, a bad header, or a call that a worker cannot make.
     Invalid,
     NotFound,
 }
@@ -96,10 +101,10 @@ pub enum Error {
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::TooLarge => "the message is over 64 KiB, or the job's arguments or the transient output are over 1 MiB",
-            Self::TooMany => "too many outputs in one turn, timers, or unanswered effects or jobs",
-            Self::Invalid => "the timer id, track or path is not allowed, or the call cannot be made here",
-            Self::NotFound => "there is no such asset or worker",
+            Self::TooLarge => "the message is over 64 KiB, the job's arguments or the transient output are over 1 MiB, or the call is over 12 MiB",
+            Self::TooMany => "too many outputs in one turn, timers, or unanswered effects, calls or jobs",
+            Self::Invalid => "the timer id, track, method, path or header is not allowed, or the call cannot be made here",
+            Self::NotFound => "there is no such asset, worker or service",
         })
     }
 }
@@ -197,8 +202,9 @@ pub fn answer_is_cut() -> bool {
     unsafe { sys::answer_is_cut() != 0 }
 }
 
-/// Exports an [`App`]'s handlers from the module. Use it once. Add `export`, `import` or `jobs` for each of
-/// [`Export`], [`Import`] and [`jobs::Jobs`] that the app implements, and `presence` for [`App::left`].
+/// Exports an [`App`]'s handlers from the module. Use it once. Add `export`, `import`, `jobs` or `calls` for each of [`Export`],
+/// [`Import`], [`jobs::Jobs`] and [`calls::Calls`] that the app implements, `presence` for [`App::left`], and `closing` for
+/// [`App::closing`].
 #[macro_export]
 macro_rules! app {
     (@export $slot:ident $app:ty) => {
@@ -232,6 +238,19 @@ macro_rules! app {
         #[unsafe(no_mangle)]
         extern "C" fn statite_job_run(flags: u32, len: usize) {
             WORKER.with(|worker| worker.run(flags, len))
+        }
+    };
+    (@calls $slot:ident $app:ty) => {
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_call_done(call: u64, status: i32, len: usize) {
+            $slot.with(|slot| slot.turn(len, |app, body| $crate::calls::deliver(app, call, status, body)))
+        }
+    };
+    (@closing $slot:ident $app:ty) => {
+        #[unsafe(no_mangle)]
+        extern "C" fn statite_closing(within: u64) {
+            let within = ::std::time::Duration::from_nanos(within);
+            $slot.with(|slot| slot.turn(0, |app, _| $crate::App::closing(app, within)))
         }
     };
     (@presence $slot:ident $app:ty) => {

@@ -21,6 +21,7 @@ use crate::local_cluster::{LocalCluster, UNTIL_STOPPED};
 use crate::output::{print, printable};
 use crate::project;
 use crate::scenario_args::Overrides;
+use crate::service_args::{ServiceArgs, ensure_app_may_call};
 
 const SCENARIO: &str = include_str!("../../../../scenarios/dev.toml");
 /// Longer outputs are cut short.
@@ -34,6 +35,7 @@ const BYTE_ORDER_MARK: &str = "\u{feff}";
 #[command(after_help = "Examples:
   statite dev notes
   statite dev notes --args 'turbine 7' --set sky.speedup=5
+  statite dev notes --services services.toml
   statite dev notes --duration 10s < inputs.txt")]
 pub struct Args {
     /// The app's directory or its manifest
@@ -52,6 +54,8 @@ pub struct Args {
     overrides: Overrides,
     #[command(flatten)]
     console: ConsoleArgs,
+    #[command(flatten)]
+    services: ServiceArgs,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -62,11 +66,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         project::build(&args.project)?;
     }
     let bundle = movable_bundle(&args.project)?;
+    let services = args.services.load()?;
+    ensure_app_may_call(&services.0, &bundle, "give --services a file that has it")?;
     let is_command = statite_membrane::check(&bundle).is_ok_and(|summary| summary.is_command);
     let (home, manifest) = Bundle::read_manifest(&args.project).into_diagnostic()?;
     let (name, directory) = (&manifest.name, args.dir.unwrap_or_else(|| home.join(".statite")));
 
-    let local_cluster = LocalCluster::start(scenario, name, &directory, console)?;
+    let local_cluster = LocalCluster::start(scenario, name, &directory, console, services)?;
     let (lab, site) = (local_cluster.lab.handle(), SiteId(0));
     let events = lab.subscribe();
     let new = NewSession { args: args.args.into(), ..NewSession::new(name, site, bundle.bytes().clone()) };

@@ -46,6 +46,7 @@ impl Language {
                 ("sdk/build.sh", sdk!("rust/build.sh")),
                 ("sdk/Cargo.toml", sdk!("rust/Cargo.toml")),
                 ("sdk/src/lib.rs", sdk!("rust/src/lib.rs")),
+                ("sdk/src/calls.rs", sdk!("rust/src/calls.rs")),
                 ("sdk/src/glue.rs", sdk!("rust/src/glue.rs")),
                 ("sdk/src/jobs.rs", sdk!("rust/src/jobs.rs")),
                 ("sdk/src/live.rs", sdk!("rust/src/live.rs")),

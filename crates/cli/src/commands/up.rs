@@ -9,6 +9,7 @@ use crate::cluster_files::CLUSTER_FILE;
 use crate::console::ConsoleArgs;
 use crate::local_cluster::{LocalCluster, UNTIL_STOPPED};
 use crate::scenario_args::ScenarioArgs;
+use crate::service_args::ServiceArgs;
 
 /// Start a scenario's hosts and stations under its sky, and leave them running for real clients until Ctrl-C
 #[derive(clap::Args)]
@@ -31,6 +32,8 @@ pub struct Args {
     with_load: bool,
     #[command(flatten)]
     console: ConsoleArgs,
+    #[command(flatten)]
+    services: ServiceArgs,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -40,7 +43,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (scenario.sessions, scenario.faults, scenario.description) = Default::default();
     }
     let name = args.scenario.scenario.file_stem().unwrap_or_default().to_string_lossy();
-    let local_cluster = LocalCluster::start(scenario, &name, &args.dir, args.console.bind()?)?;
+    let local_cluster = LocalCluster::start(scenario, &name, &args.dir, args.console.bind()?, args.services.load()?)?;
 
     let sky = &local_cluster.cluster.sky;
     let site = sky.sites().find_map(|site| sky.site_name(site)).unwrap_or_default();

@@ -88,6 +88,7 @@ impl Live {
         self.driver.handle(now, Input::Layout(crate::configuration::layout_of(&cluster)));
         self.driver.handle(now, Input::RevokedHosts(cluster.file.revoked.hosts.clone()));
         self.driver.handle(now, crate::configuration::stations_of(&cluster));
+        self.driver.handle(now, crate::service::keyed_services(&cluster.file));
         self.siblings.set_cells(cluster.file.book.cells());
         let revoked = self.clients.values().copied().filter(|&grant| cluster.file.revoked.has_client(grant));
         Vec::from_iter(revoked).into_iter().for_each(|grant| self.drop_client(now, grant));

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 use std::time::{Duration, SystemTime};
 
 use flate2::read::MultiGzDecoder;
-use statite_protocol::{MAX_PAYLOAD, Seq, ServiceAnswer};
+use statite_protocol::{MAX_PAYLOAD, Seq, ServiceAnswer, is_gateway_error};
 use ureq::Body;
 use ureq::http::Response;
 
@@ -35,11 +35,15 @@ pub(super) fn postponement(response: &Response<Body>) -> Option<ServiceAnswer> {
 /// Those from 509 on are what gateways say in place of 502 to 504: a host's quota (509), a network's login page (511), a
 /// content delivery network's trouble with its origin (520 to 530), and a proxy's timeouts (598 and 599).
 fn is_no_answer(status: u16) -> bool {
-    matches!(status, 408 | 425 | 429 | 502..=504 | 509 | 511 | 520..=530 | 598 | 599)
+    matches!(status, 408 | 425 | 429) || is_gateway_error(status)
 }
 
 /// Reads at most one byte more than an app can be given. After an error, `body` has what came before it.
 pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io::Result<()> {
+    read_at_most(MAX_PAYLOAD + 1, response, body)
+}
+
+pub(super) fn read_at_most(limit: usize, response: &mut Response<Body>, body: &mut Vec<u8>) -> io::Result<()> {
     if response.headers().contains_key(UNKNOWN_LENGTH) {
         return Err(io::Error::other("the answer's Content-Length is not one number"));
     }
@@ -50,7 +54,7 @@ pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io
         [coding] if coding == "gzip" || coding == "x-gzip" => Box::new(MultiGzDecoder::new(sent)),
         _ => return Err(io::Error::other("the answer's Transfer-Encoding is unknown")),
     };
-    decoded.take(MAX_PAYLOAD as u64 + 1).read_to_end(body).map(drop)
+    decoded.take(limit as u64).read_to_end(body).map(drop)
 }
 
 pub(super) fn read_effect(number: Seq, response: &mut Response<Body>) -> ServiceAnswer {
@@ -82,14 +86,23 @@ fn is_unfinished_success(response: &Response<Body>, error: &io::Error) -> bool {
         && matches!(error.kind(), UnexpectedEof | ConnectionReset | ConnectionAborted)
 }
 
+/// A phrase counts only if it begins a word, as it does in `in-flight` and `RequestInFlight`, and not in `cabin flight`.
 fn has_words_for_running(body: &[u8]) -> bool {
-    let letters = body.iter().filter(|byte| byte.is_ascii_alphabetic());
-    let letters: String = letters.map(|byte| char::from(byte.to_ascii_lowercase())).collect();
-    RUNNING.iter().any(|words| letters.contains(words))
+    let begins_word = |&at: &usize| {
+        let before = at.checked_sub(1).map_or(b' ', |before| body[before]);
+        // An escape such as JSON's `\n` ends in a letter.
+        let is_after_escape = at >= 2 && body[at - 2] == b'\\';
+        !before.is_ascii_alphabetic() || body[at].is_ascii_uppercase() > before.is_ascii_uppercase() || is_after_escape
+    };
+    let letters = (0..body.len()).filter(|&at| body[at].is_ascii_alphabetic());
+    let (letters, starts): (Vec<u8>, Vec<bool>) =
+        letters.map(|at| (body[at].to_ascii_lowercase(), begins_word(&at))).unzip();
+    let mut rests = (0..letters.len()).filter(|&at| starts[at]).map(|at| &letters[at..]);
+    rests.any(|rest| RUNNING.iter().any(|words| rest.starts_with(words.as_bytes())))
 }
 
 /// A date is read by the service's own clock, if it gives that.
-fn retry_after(response: &Response<Body>) -> Option<Duration> {
+pub(super) fn retry_after(response: &Response<Body>) -> Option<Duration> {
     let header = |name| response.headers().get(name)?.to_str().ok();
     let date = |name| httpdate::parse_http_date(header(name)?).ok();
     match header("retry-after")?.parse() {

@@ -12,8 +12,11 @@ const MOST_REQUESTS: u64 = 1024;
 /// To each call: its first request, which may only be slow, and a repeat, in case that one's connection is dead.
 const ALWAYS_ALLOWED: usize = 2;
 
-/// A session and one of its effects. A request for the position has none.
-type CallId = (SessionId, Option<Seq>);
+/// A queue and one of its calls. A request for the position has no number.
+type CallId = (Queue, Option<Seq>);
+
+/// A session and one of its named services, or its manifest's `service`.
+pub(super) type Queue = (SessionId, Option<String>);
 
 pub(super) struct RequestBudget {
     limit: usize,
@@ -29,13 +32,13 @@ impl RequestBudget {
         Arc::new(Self { limit: MOST_REQUESTS.min(open_file_limit / 4) as usize, open: Mutex::default() })
     }
 
-    /// At the limit, the session's earlier calls hang up. So does this call's latest repeat, if it is refused, so that
+    /// At the limit, the queue's earlier calls hang up. So does this call's latest repeat, if it is refused, so that
     /// its next attempt is not.
     pub fn permit(self: &Arc<Self>, call: CallId) -> Option<Permit> {
         let mut open = self.open.lock();
         if open.len() >= self.limit {
-            let of_session = open.iter().filter(|(other, _)| other.0 == call.0);
-            let (own, stale): (Vec<_>, Vec<_>) = of_session.partition(|(other, _)| *other == call);
+            let of_queue = open.iter().filter(|(other, _)| other.0 == call.0);
+            let (own, stale): (Vec<_>, Vec<_>) = of_queue.partition(|(other, _)| *other == call);
             let latest_repeat = own.last().copied().filter(|_| own.len() >= ALWAYS_ALLOWED);
             stale.into_iter().chain(latest_repeat).for_each(|(_, hang_up)| hang_up.store(true, Relaxed));
             if latest_repeat.is_some() {
@@ -67,19 +70,19 @@ mod tests {
     #[test]
     fn repeats_take_a_quarter_of_the_files_at_most_and_never_stop_a_first_request() {
         let budget = RequestBudget::new(40);
-        let [silent, next, other] =
-            [(1, 1), (1, 2), (2, 1)].map(|(session, effect)| (SessionId([session; 16]), Some(Seq(effect))));
-        let mut open = Vec::from_iter((0..40).filter_map(|_| budget.permit(silent)));
+        let [silent, next, other] = [(1, 1), (1, 2), (2, 1)]
+            .map(|(session, effect)| move || ((SessionId([session; 16]), None), Some(Seq(effect))));
+        let mut open = Vec::from_iter((0..40).filter_map(|_| budget.permit(silent())));
         assert_eq!(open.len(), 10);
-        assert!((0..3).all(|_| budget.permit(other).is_some()));
-        assert!(budget.permit(next).is_some());
+        assert!((0..3).all(|_| budget.permit(other()).is_some()));
+        assert!(budget.permit(next()).is_some());
         open.pop();
-        assert!(budget.permit(silent).is_some());
+        assert!(budget.permit(silent()).is_some());
     }
 
     #[test]
     fn at_the_limit_a_call_trades_its_latest_repeat_for_a_new_one_and_keeps_its_first_request() {
-        let (budget, call) = (RequestBudget::new(4), |effect| (SessionId([1; 16]), Some(Seq(effect))));
+        let (budget, call) = (RequestBudget::new(4), |effect| ((SessionId([1; 16]), None), Some(Seq(effect))));
         let [first, repeat] = [(); 2].map(|()| budget.permit(call(1)).unwrap());
         assert!(budget.permit(call(1)).is_none());
         assert_eq!([&first, &repeat].map(|it| it.1.load(Relaxed)), [false, true]);

@@ -13,9 +13,10 @@ use parking_lot::Mutex;
 use statite_protocol::Time;
 use ureq::Error;
 use ureq::unversioned::transport::{
-    Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, Transport,
+    Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, RustlsConnector, TcpConnector, Transport,
 };
 
+use super::early_answer::HearingOut;
 use super::trim::Trimmed;
 use crate::clock::Clock;
 
@@ -50,6 +51,7 @@ thread_local! {
     static HANG_UP: RefCell<HangUp> = RefCell::default();
     /// That of the request which this thread is making. One that was left behind must not leave under a later lease.
     static LEASE: RefCell<Option<LeaseEnd>> = const { RefCell::new(None) };
+    static USES_KEPT_CONNECTIONS: Cell<bool> = const { Cell::new(true) };
     static AWAITS_ANSWER: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -66,6 +68,10 @@ pub(super) fn open_until(end: LeaseEnd) {
     LEASE.set(Some(end));
 }
 
+pub(super) fn use_kept_connections(uses: bool) {
+    USES_KEPT_CONNECTIONS.set(uses);
+}
+
 pub(super) fn hang_up_on(signal: HangUp) {
     HANG_UP.set(signal);
 }
@@ -78,6 +84,22 @@ pub(super) fn connector() -> impl Connector {
 fn pass() -> Result<(), Error> {
     let has_ended = LEASE.with_borrow(|lease| lease.as_ref().is_none_or(LeaseEnd::has_come));
     if has_ended { Err(io::Error::other("the lease ended").into()) } else { Ok(()) }
+}
+
+/// For one request to a named service. No lease covers it, since no other host may send it.
+pub(super) fn single_use_connector() -> impl Connector {
+    ().chain(TcpConnector::default()).chain(HearingOut).chain(RustlsConnector::default()).chain(Unleased)
+}
+
+#[derive(Debug)]
+struct Unleased;
+
+impl<In: Transport> Connector<In> for Unleased {
+    type Out = Gated;
+
+    fn connect(&self, _: &ConnectionDetails, inner: Option<In>) -> Result<Option<Gated>, Error> {
+        Ok(inner.map(|inner| Gated { inner: Trimmed::keeping_headers(Box::new(inner)), needs_lease: false }))
+    }
 }
 
 #[derive(Debug)]
@@ -99,7 +121,7 @@ impl Connector for GatedConnector {
             *self.spare.lock() = Some(inner);
             return Err(too_late);
         }
-        Ok(Some(Gated { inner: Trimmed::new(inner) }))
+        Ok(Some(Gated { inner: Trimmed::new(inner), needs_lease: true }))
     }
 }
 
@@ -113,6 +135,7 @@ fn is_idle(connection: &mut dyn Transport) -> bool {
 #[derive(Debug)]
 struct Gated {
     inner: Trimmed,
+    needs_lease: bool,
 }
 
 impl Gated {
@@ -136,7 +159,9 @@ impl Transport for Gated {
     }
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
-        pass()?;
+        if self.needs_lease {
+            pass()?;
+        }
         AWAITS_ANSWER.set(true);
         self.inner.transmit_output(amount, timeout)
     }
@@ -150,7 +175,7 @@ impl Transport for Gated {
     }
 
     fn is_open(&mut self) -> bool {
-        self.inner.is_open()
+        USES_KEPT_CONNECTIONS.get() && self.inner.is_open()
     }
 
     fn is_tls(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::num::NonZeroU64;
 use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,8 +14,10 @@ use statite_protocol::{
     Ancestor, Call, Digest, Effect, EffectKey, LONGEST_REQUEST, Seq, ServiceAnswer, ServicePosition,
     SessionId, Term, inherited_effects,
 };
+use ureq::config::ConfigBuilder;
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::typestate::AgentScope;
 use ureq::unversioned::resolver::{DefaultResolver, Resolver};
 use ureq::{Agent, Body, RequestBuilder, Timeout};
 
@@ -31,7 +34,7 @@ const LONGEST_CONNECT_TIME: Duration = Duration::from_secs(32);
 /// Why a call has no answer that may be logged.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Unanswered {
-    #[error(transparent)]
+    #[error("{}", explain(.0))]
     Http(#[from] ureq::Error),
     #[error("the service answered {0}")]
     Status(StatusCode),
@@ -58,6 +61,8 @@ pub(super) struct ServiceClient {
     agent: Mutex<Agent>,
     /// For the next attempt.
     connect_time: Mutex<Duration>,
+    /// The last answer was one after which the call is repeated.
+    is_put_off: AtomicBool,
 }
 
 impl ServiceClient {
@@ -80,6 +85,7 @@ impl ServiceClient {
             address: address.to_owned(),
             agent,
             connect_time: CONNECT_TIME.into(),
+            is_put_off: false.into(),
         }
     }
 
@@ -95,6 +101,7 @@ impl ServiceClient {
         not_after: impl Into<LeaseEnd>,
     ) -> Result<ServiceAnswer, Unanswered> {
         gate::open_until(not_after.into());
+        gate::use_kept_connections(!self.is_put_off.load(Relaxed));
         let outcome = match call {
             Call::Effect { number, suffix, effect } => self.post(term, *number, *suffix, effect),
             Call::Position => self.position(self.session, term, position_paths::PLAIN),
@@ -108,6 +115,8 @@ impl ServiceClient {
         if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {
             *self.agent.lock() = agent(system_roots, DefaultResolver::default(), &self.address);
         }
+        // The service's name may have moved to another address, while the old one keeps its connections open.
+        self.is_put_off.store(matches!(outcome, Ok(ServiceAnswer::Postponed { .. }) | Err(Unanswered::Status(_))), Relaxed);
         let mut connect_time = self.connect_time.lock();
         let has_run_out = matches!(outcome, Err(Unanswered::Http(ureq::Error::Timeout(Timeout::Connect))));
         *connect_time = if has_run_out && *connect_time < LONGEST_CONNECT_TIME {
@@ -247,9 +256,13 @@ impl ServiceClient {
 }
 
 fn agent(roots: impl FnOnce() -> RootCerts, resolver: impl Resolver, address: &str) -> Agent {
+    Agent::with_parts(settings(roots, address).build(), gate::connector(), RememberingResolver::new(resolver))
+}
+
+pub(super) fn settings(roots: impl FnOnce() -> RootCerts, address: &str) -> ConfigBuilder<AgentScope> {
     let mut config = Agent::config_builder()
         .http_status_as_error(false)
-        // A redirect or a proxy would lead somewhere that the manifest does not grant.
+        // A redirect or a proxy would lead somewhere that the app is not granted.
         .max_redirects(0)
         .proxy(None)
         .user_agent(concat!("statite/", env!("CARGO_PKG_VERSION")))
@@ -261,7 +274,16 @@ fn agent(roots: impl FnOnce() -> RootCerts, resolver: impl Resolver, address: &s
         let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography().into());
         config = config.tls_config(tls.root_certs(roots()).build());
     }
-    Agent::with_parts(config.build(), gate::connector(), RememberingResolver::new(resolver))
+    config
+}
+
+/// For operators, who would otherwise get only the TLS library's name for a common mistake.
+pub(super) fn explain(error: &ureq::Error) -> String {
+    let text = error.to_string();
+    match text.contains("CaUsedAsEndEntity") {
+        true => "the service's own certificate is marked as an authority; issue it with `CA:FALSE`".into(),
+        false => text,
+    }
 }
 
 #[allow(deprecated, reason = "the post-quantum provider is a second, much larger C library")]
@@ -270,7 +292,7 @@ fn cryptography() -> rustls::crypto::CryptoProvider {
 }
 
 /// The machine's trusted authorities, or those that `SSL_CERT_FILE` names.
-fn system_roots() -> RootCerts {
+pub(super) fn system_roots() -> RootCerts {
     static HAS_WARNED: Once = Once::new();
     let found = rustls_native_certs::load_native_certs();
     if let Some(error) = found.errors.first() {

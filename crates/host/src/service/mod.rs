@@ -1,24 +1,28 @@
-//! Calls to the outside service. Each session has its own thread and connection, so one slow
-//! service holds up nobody else.
+//! Calls to outside services. Each request has its own thread and connection, so one slow service holds up nobody else.
 
 mod answer;
 mod budget;
+mod early_answer;
 mod gate;
 mod http;
+mod named;
 mod position_paths;
 mod requests;
 mod resolver;
+mod secret;
 mod trim;
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use statite_membrane::{Engine, Program};
+use statite_cluster::{ClusterFile, service_for};
+use statite_membrane::{Bundle, Engine, Program};
 use statite_protocol::{
-    BundleHash, Call, Input, LONGEST_REQUEST, RequestId, ServiceAnswer, SessionId, SessionSpec, Term,
+    BundleHash, Call, CallRequest, RequestEnd, Input, LONGEST_REQUEST, RequestId, ServiceAnswer, SessionId, SessionSpec, Term,
 };
 use statite_store::Bundles;
 use statite_sys::Worker;
@@ -33,6 +37,7 @@ use crate::{bundles, machine};
 
 /// How long an attempt lasts at least, besides the time to connect.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
+const TOO_MANY_REQUESTS: &str = "this host has too many unanswered requests open";
 
 pub(crate) struct ServiceCallers {
     sessions: HashMap<SessionId, (Arc<SessionCaller>, Worker)>,
@@ -44,6 +49,8 @@ pub(crate) struct ServiceCallers {
     engine: Engine,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
+    /// The directory of named services' secrets.
+    secrets: Arc<Path>,
 }
 
 struct SessionCaller {
@@ -56,15 +63,15 @@ struct SessionCaller {
     requests: Mutex<Option<Arc<Requests>>>,
     budget: Arc<RequestBudget>,
     telemetry: Arc<Telemetry>,
-    /// Only the first of a run of failures is logged.
-    failing: AtomicBool,
+    /// Why the last attempt failed, if it did. Only the first of a run of failures is logged.
+    failure: Mutex<Option<String>>,
 }
 
 impl ServiceCallers {
-    pub fn new(bundles: Bundles, engine: Engine, telemetry: Arc<Telemetry>, mailbox: Mailbox) -> Self {
+    pub fn new(bundles: Bundles, engine: Engine, telemetry: Arc<Telemetry>, mailbox: Mailbox, secrets: &Path) -> Self {
         let (sessions, leases, last_request) = Default::default();
         let budget = RequestBudget::new(machine::open_file_limit());
-        Self { sessions, leases, last_request, budget, bundles, engine, telemetry, mailbox }
+        Self { sessions, leases, last_request, budget, bundles, engine, telemetry, mailbox, secrets: secrets.into() }
     }
 
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
@@ -78,7 +85,7 @@ impl ServiceCallers {
                 requests: None.into(),
                 budget: self.budget.clone(),
                 telemetry: self.telemetry.clone(),
-                failing: false.into(),
+                failure: None.into(),
             };
             (caller.into(), Worker::new("service"))
         });
@@ -99,6 +106,40 @@ impl ServiceCallers {
         if let Some(Some(service)) = self.sessions.get(&session).and_then(|(caller, _)| caller.service.get())
         {
             service.note_term(ancestor, term);
+        }
+    }
+
+    /// Why the last attempt at the session's effect failed, if it did.
+    pub fn last_failure(&self, session: SessionId) -> Option<String> {
+        self.sessions.get(&session)?.0.failure.lock().clone()
+    }
+
+    /// Makes one request to a named service, and reports its end. `file` is `None` if this host must not call.
+    pub fn request(&self, request: Box<CallRequest>, file: Option<Arc<ClusterFile>>) {
+        let (CallRequest { session, id, number, .. }, until) = (*request, Instant::now() + request.within);
+        let (mailbox, telemetry) = (self.mailbox.clone(), self.telemetry.clone());
+        telemetry.metrics.calls.inc();
+        let report = move |end| {
+            if !matches!(end, RequestEnd::Answered { .. }) {
+                telemetry.metrics.failed_calls.inc();
+            }
+            mailbox.input(Input::RequestEnded { session, id, end })
+        };
+        let Some(file) = file else { return report(RequestEnd::Unsent("this host has left the cluster".into())) };
+        let Some(permit) = self.budget.permit(((session, Some(request.call.service.clone())), Some(number))) else {
+            return report(RequestEnd::Unsent(TOO_MANY_REQUESTS.into()));
+        };
+        let (bundles, engine, secrets) = (self.bundles.clone(), self.engine, self.secrets.clone());
+        let send = move || -> Result<RequestEnd, String> {
+            let bundle = find_bundle(&bundles, engine, &request.bundle)?;
+            let service = service_for(&file.services, &request.call.service, &bundle.manifest().name, request.bundle)?;
+            gate::hang_up_on(permit.hang_up());
+            Ok(named::send(service, &secrets, &request, until))
+        };
+        let report_end = report.clone();
+        let run = move || report_end(send().unwrap_or_else(RequestEnd::Unsent));
+        if let Err(error) = thread::Builder::new().name("request".into()).spawn(run) {
+            report(RequestEnd::Unsent(error.to_string()));
         }
     }
 
@@ -149,8 +190,8 @@ impl SessionCaller {
     ) -> Result<(), String> {
         let permit = self
             .budget
-            .permit((self.spec.id(), call.effect_number()))
-            .ok_or("this host has too many unanswered requests open")?;
+            .permit(((self.spec.id(), None), call.effect_number()))
+            .ok_or(TOO_MANY_REQUESTS)?;
         let mut latest = self.requests.lock();
         latest.take_if(|requests| !requests.are_for(term, &call));
         let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone(), report));
@@ -189,7 +230,7 @@ impl SessionCaller {
     }
 
     fn note_outcome(&self, term: Term, failure: Option<String>) {
-        let was_failing = self.failing.swap(failure.is_some(), Ordering::Relaxed);
+        let was_failing = std::mem::replace(&mut *self.failure.lock(), failure.clone()).is_some();
         let Some(why) = failure else { return };
         if !was_failing {
             let session = self.spec.id();
@@ -203,14 +244,21 @@ impl SessionCaller {
         if let Some(known) = self.service.get() {
             return Ok(known.as_ref());
         }
-        // Later sources wait for this call to end, so it must not wait for a disk that may hang.
-        let running = Program::in_memory(*bundle, self.engine).map(|it| it.bundle().clone());
-        let bundle = running
-            .or_else(|| bundles::read(&self.bundles, bundle))
-            .ok_or("the app's bundle is not on this host")?;
+        let bundle = find_bundle(&self.bundles, self.engine, bundle)?;
         let address = bundle.manifest().capabilities.service.as_deref();
         let connect =
             |address| ServiceClient::new(self.spec.id(), address).restored_from(&self.spec.ancestors);
         Ok(self.service.get_or_init(|| address.map(connect).map(Arc::new)).as_ref())
     }
+}
+
+/// Later sources wait for a call to end, so it must not wait for a disk that may hang.
+fn find_bundle(bundles: &Bundles, engine: Engine, hash: &BundleHash) -> Result<Bundle, &'static str> {
+    let running = Program::in_memory(*hash, engine).map(|it| it.bundle().clone());
+    running.or_else(|| bundles::read(bundles, hash)).ok_or("the app's bundle is not on this host")
+}
+
+pub(crate) fn keyed_services(file: &ClusterFile) -> Input {
+    let keyed = file.services.iter().filter(|(_, service)| service.honours_keys());
+    Input::KeyedServices(keyed.map(|(name, _)| name.clone()).collect())
 }

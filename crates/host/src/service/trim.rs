@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 use std::time::Instant;
 
+use statite_protocol::MAX_HEADER_BYTES;
 use ureq::Error;
+use ureq::http::HeaderName;
 use ureq::unversioned::transport::{Buffers, NextTimeout, Transport};
 
 /// The first of each is kept, besides the length and a `transfer-encoding` that has any effect.
@@ -14,6 +16,8 @@ const NEEDED_HEADERS: [&str; 5] = ["age", "connection", "date", "retry-after", "
 pub(super) const UNKNOWN_LENGTH: &str = "statite-unknown-length";
 /// Names each transfer coding other than `chunked`, which is the only one that the HTTP client takes.
 pub(super) const CODING: &str = "statite-transfer-coding";
+/// How many others are kept for an app that calls a named service. The HTTP client takes 128 in all.
+const MOST_HEADERS: usize = 64;
 /// The rest of a longer line is dropped.
 const LONGEST_LINE: usize = 4096;
 
@@ -21,11 +25,17 @@ const LONGEST_LINE: usize = 4096;
 pub(super) struct Trimmed {
     inner: Box<dyn Transport>,
     answer: Answer,
+    header_room: usize,
 }
 
 impl Trimmed {
     pub fn new(inner: Box<dyn Transport>) -> Self {
-        Self { inner, answer: Answer::default() }
+        Self { inner, answer: Answer::default(), header_room: 0 }
+    }
+
+    /// It also keeps as many other headers as an app can be given.
+    pub fn keeping_headers(inner: Box<dyn Transport>) -> Self {
+        Self { header_room: MAX_HEADER_BYTES, ..Self::new(inner) }
     }
 }
 
@@ -35,7 +45,7 @@ impl Transport for Trimmed {
     }
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
-        self.answer = Answer::default();
+        self.answer = Answer { header_room: self.header_room, ..Answer::default() };
         self.inner.transmit_output(amount, timeout)
     }
 
@@ -92,6 +102,11 @@ struct Answer {
     seen: BTreeSet<String>,
     /// At most two of the transfer codings other than `chunked`.
     codings: Vec<String>,
+    /// The bytes that are left for headers which only the app reads, and how many of those have been kept.
+    header_room: usize,
+    other_headers: usize,
+    /// Some of `line` has been dropped.
+    is_line_cut: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -129,7 +144,7 @@ impl Answer {
             }
             _ if byte == b'\n' => self.end_line(),
             _ if self.line.len() < LONGEST_LINE => self.line.push(byte),
-            _ => {}
+            _ => self.is_line_cut = true,
         }
     }
 
@@ -138,6 +153,16 @@ impl Answer {
         if let Some(kept) = self.trim(String::from_utf8_lossy(line.trim_ascii_end()).into_owned()) {
             self.kept.extend([kept.as_bytes(), b"\r\n"].concat());
         }
+        self.is_line_cut = false;
+    }
+
+    /// A header that only the app reads is kept whole or not at all.
+    fn takes_other_header(&mut self, name: &str, value: &str) -> bool {
+        let is_plain = !self.is_line_cut && !name.starts_with("statite-") && name.parse::<HeaderName>().is_ok();
+        let left = self.header_room.checked_sub(name.len() + value.len());
+        let Some(left) = left.filter(|_| is_plain && self.other_headers < MOST_HEADERS) else { return false };
+        (self.header_room, self.other_headers) = (left, self.other_headers + 1);
+        true
     }
 
     /// Returns what is kept of a line.
@@ -181,7 +206,10 @@ impl Answer {
                     return None;
                 }
                 if name != "transfer-encoding" {
-                    let is_kept = NEEDED_HEADERS.contains(&&*name) && self.seen.insert(name.clone());
+                    let is_kept = match NEEDED_HEADERS.contains(&&*name) {
+                        true => !self.is_line_cut && self.seen.insert(name.clone()),
+                        false => self.takes_other_header(&name, &value),
+                    };
                     return is_kept.then(|| format!("{name}: {}", value.trim()));
                 }
                 for coding in value.to_ascii_lowercase().split(',').map(str::trim) {

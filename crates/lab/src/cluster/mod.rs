@@ -68,6 +68,8 @@ pub(crate) struct ClusterSpec<'a> {
     pub program: &'a Path,
     /// The directory for what hosts print.
     pub output: &'a Path,
+    pub services: &'a statite_cluster::Services,
+    pub secrets: &'a Path,
 }
 
 impl Testbed {
@@ -93,6 +95,7 @@ impl Testbed {
         book.stations = stations.iter().map(|station| station.id).collect();
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
         file.mtu = scenario.links.mtu as u16;
+        file.services = cluster_spec.services.clone();
         let mut testbed = Self {
             clock: *clock,
             key,
@@ -136,6 +139,7 @@ impl Testbed {
             log_directory: disk.log.clone(),
             base_directory: disk.bases.clone(),
             cell: host.cell.0,
+            secrets: cluster_spec.secrets.to_owned(),
             share_file_pool: true,
             release_mib_s: cluster_spec.scenario.lab.release_mib_s,
             engine: traits.engine.to_string().parse().doing("choose an engine")?,

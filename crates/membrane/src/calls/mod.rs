@@ -2,6 +2,7 @@
 
 mod jobs;
 mod native;
+mod services;
 mod transients;
 pub(crate) mod wasi;
 
@@ -14,6 +15,7 @@ pub(crate) fn linker(module: &Module) -> wasmtime::Result<Linker<Membrane>> {
     let mut linker = Linker::new(module.engine());
     native::define(&mut linker)?;
     jobs::define(&mut linker)?;
+    services::define(&mut linker)?;
     transients::define(&mut linker)?;
     wasi::define(&mut linker, module)?;
     Ok(linker)

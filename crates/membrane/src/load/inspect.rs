@@ -366,6 +366,9 @@ impl<'a> Inspection<'a> {
         if !summary.is_command {
             summary.unsupported_wasi.extend(self.polls.then(|| "poll_oneoff".into()));
             self.reasons.extend(summary.handlers.is_empty().then_some(Reason::NoHandler));
+            let is_deaf = !summary.handlers.contains(&abi::CALL_DONE.name);
+            let makes_calls = summary.capabilities.contains(&Capability::Services);
+            self.reasons.extend((makes_calls && is_deaf).then_some(Reason::NoCallHandler));
         } else if self.uses_host_calls || !summary.handlers.is_empty() {
             self.reasons.push(Reason::CommandAndReactor);
         } else if !is_resumable && !self.asyncify.is_empty() {

@@ -78,13 +78,15 @@ impl KeptAnswer {
 }
 
 /// An effect that has long had no final answer. Later effects wait behind it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StuckCall {
     pub effect: Seq,
     pub age: Duration,
     /// With which the service put off the last attempt, if it answered.
     pub status: Option<u16>,
     pub retry_in: Duration,
+    /// Why the last attempt failed. Only the host knows that, and adds it.
+    pub error: Option<String>,
 }
 
 /// The effects of a closing session whose answers came too late for its app.

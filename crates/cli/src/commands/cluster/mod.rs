@@ -108,8 +108,10 @@ fn show(out: &OperatorArgs) -> Result<ExitCode> {
     let authorities: Vec<_> =
         file.trust().authorities.iter().map(|it| it.fingerprint().to_string()).collect();
     let revoked = &file.revoked;
+    let services = file.services.iter().map(|(name, it)| format!("Service\t{name}, at {}\n", it.address()));
+    let services = String::from_iter(services);
     let text = format!(
-        "Version\t{}\nHosts\t{}, in {}\nSites\t{}\nAuthority\t{}\nRevoked\t{}, {}, {}\n\n{}\n{}",
+        "Version\t{}\nHosts\t{}, in {}\nSites\t{}\n{services}Authority\t{}\nRevoked\t{}, {}, {}\n\n{}\n{}",
         file.version,
         file.book.host_ids().len(),
         count(file.book.cells().into(), "cell"),
@@ -123,7 +125,7 @@ fn show(out: &OperatorArgs) -> Result<ExitCode> {
     );
     let json = json!({
         "version": file.version, "cells": file.book.cells(), "sites": sites, "authorities": authorities,
-        "revoked": revoked, "hosts": versions.rows,
+        "revoked": revoked, "services": file.services, "hosts": versions.rows,
     });
     out.print(json, &text);
     Ok(ExitCode::SUCCESS)

@@ -122,10 +122,13 @@ fn starved_jobs(session: &SessionSurvey) -> Option<String> {
 
 /// What its effects wait for, if that has taken long.
 pub fn stuck_call(session: &SessionSurvey) -> Option<String> {
-    let stuck = session.status().stuck_call?;
+    let stuck = session.status().stuck_call.as_ref()?;
     let last = match stuck.status {
         Some(status) => format!("it last answered {status}, and is called again in {}", span(stuck.retry_in)),
-        None => "no answer has come".into(),
+        None => match &stuck.error {
+            Some(error) => format!("no answer has come ({})", printable(error)),
+            None => "no answer has come".into(),
+        },
     };
     let (effect, age) = (stuck.effect, span(stuck.age));
     Some(format!("the outside service, where effect {effect} has been stuck for {age}: {last}"))

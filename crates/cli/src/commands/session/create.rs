@@ -12,6 +12,7 @@ use statite_membrane::Bundle;
 use statite_protocol::{MemberId, Needs, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
+use crate::service_args::{APPLY_IT, ensure_app_may_call};
 use crate::commands::deploy::{movable, movable_bundle};
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
@@ -150,14 +151,20 @@ pub fn site_in_force(operator: &Operator, name: Option<&str>) -> Result<(SiteId,
 
 /// `app` is a project's directory, or the hash of a bundle that some host has. The operator is told where its assets are.
 pub fn find_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bytes> {
+    let bundle = read_bundle(operator, survey, app)?;
+    ensure_app_may_call(&operator.cluster().file.services, &bundle, APPLY_IT)?;
+    Ok(bundle.bytes().clone())
+}
+
+fn read_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bundle> {
     let Ok(hash) = blake3::Hash::from_hex(app) else {
         let bundle = movable_bundle(Path::new(app))?;
         operator.assets = AssetSource::Memory(bundle.loaded_parts());
-        return Ok(bundle.bytes().clone());
+        return Ok(bundle);
     };
     let mut hosts = Vec::from_iter(survey.answering().map(|(process, _)| process));
     let bytes = (operator.download(&mut hosts, hash.into()))
         .map_err(|_| miette!("no host that answers has the app {hash}; run `statite deploy`"))?;
     operator.assets = AssetSource::Hosts(hosts);
-    Ok(movable(Bundle::decode(bytes).into_diagnostic()?)?.bytes().clone())
+    movable(Bundle::decode(bytes).into_diagnostic()?)
 }

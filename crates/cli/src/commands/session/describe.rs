@@ -135,8 +135,9 @@ pub fn json(sky: &Sky, session: &SessionSurvey) -> Value {
         "worker_bytes": status.needs.jobs.memory_bytes,
         "jobs_starved": status.are_jobs_starved,
         "unanswered_effects": status.unanswered_effects,
-        "stuck_call": status.stuck_call.map(|it| json!({
+        "stuck_call": status.stuck_call.as_ref().map(|it| json!({
             "effect": it.effect, "for_ms": millis(it.age), "status": it.status, "retry_in_ms": millis(it.retry_in),
+            "error": it.error,
         })),
         "term": status.term,
         "source": session.source(),

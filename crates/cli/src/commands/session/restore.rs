@@ -20,6 +20,7 @@ use super::save::{CHOOSE_A_STATE, UNCONFIRMED, left_out};
 use super::shortfall::Shortfall;
 use super::{disagreement, doubtful_bases};
 use crate::exit;
+use crate::service_args::{APPLY_IT, ensure_app_may_call};
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
 
@@ -83,6 +84,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
     let mut survey = survey_once_settled(operator, &args)?;
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
+    ensure_app_may_call(&operator.cluster().file.services, &state.bundle, APPLY_IT)?;
     let original = &state.saved.spec.clone();
     let (site, site_name) = site_in_force(operator, Some(args.site.as_deref().unwrap_or(&original.site)))?;
     operator.ensure_site_has_stations(site_name).into_diagnostic()?;
