@@ -4,7 +4,7 @@ import http.server
 import subprocess
 import threading
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, wait, wait_for
+from harness import Cluster, apps, case, demand, machine, need, wait, wait_for
 from ordinary_services import CALLER, statuses
 
 OLD, NEW = "127.9.9.1", "127.9.9.2"
@@ -43,7 +43,6 @@ def move_the_service(old_one_hangs_up):
 
 
 @case("H1809", seconds=35)
-@expected_to_fail("did not reach the new address")
 def on_a_kept_connection():
     move_the_service(old_one_hangs_up=False)
 

@@ -1,6 +1,6 @@
 """A service refuses an order, and its text happens to hold words that could mean that the key is still running."""
 
-from harness import Cluster, case, demand, expected_to_fail, wait
+from harness import Cluster, case, demand, wait
 from ordinary_services import reply, serve, statuses
 
 
@@ -12,13 +12,11 @@ def refuse_with(status, text):
 
 
 @case("H1808", seconds=25)
-@expected_to_fail("after 20 s the app had")
 def among_allowed_values():
     refuse_with(422, b'{"error": "status must be one of OPEN, IN_PROGRESS, DONE"}')
 
 
 @case("H1808", seconds=25)
-@expected_to_fail("after 20 s the app had")
 def across_two_words():
     refuse_with(404, b"no such part: cabin flight recorder")
 

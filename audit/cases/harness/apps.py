@@ -74,11 +74,12 @@ def example(name):
     return shutil.copytree(builds.example(name), machine.new_directory("example") / name)
 
 
-def javascript(timers=True, service=None):
+def javascript(timers=True, service=None, has_named_service=False):
     """What `statite new` makes, with QuickJS built. Its code is in src/main.js. The case must be `online`."""
     app = machine.new_directory("app") / "notes"
     machine.run("new", app, "--language", "js")
     grants = "timers = true\n" * timers + f'service = "{service}"\n' * bool(service)
+    grants += 'services = ["orders"]\n' * has_named_service
     (app / "statite.toml").write_text((app / "statite.toml").read_text().replace("timers = true\n", grants))
     # The script keeps what it compiles under a hash of the sources, so all cases can share that.
     shared, own = builds.CACHE / "statite/js", Path(os.environ["XDG_CACHE_HOME"], "statite/js")

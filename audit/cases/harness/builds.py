@@ -19,7 +19,7 @@ FILES = Path(__file__).resolve().parents[1] / "files"
 CACHE = PROJECT / "target/cache"
 EXAMPLES = ["solver", "sqlite-shell"]
 # What `apps.javascript` can grant, of the capabilities that change QuickJS's module.
-QUICKJS_GRANTS = ["log", "log timers", "log service", "log service timers", "log timers workers"]
+QUICKJS_GRANTS = ["log", "log timers", "log service", "log service timers", "log timers workers", "log services timers"]
 
 
 def cached(name: str, sources: Iterable[Path], build: Callable[[Path], None]) -> Path:

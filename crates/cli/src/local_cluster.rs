@@ -39,7 +39,13 @@ pub struct LocalCluster<'a> {
 
 impl<'a> LocalCluster<'a> {
     /// Returns once the hosts and stations answer, and `directory` has all that commands need to reach them.
-    pub fn start(mut scenario: Scenario, name: &str, directory: &'a Path, console: Console, (services, secrets): (Services, PathBuf)) -> Result<Self> {
+    pub fn start(
+        mut scenario: Scenario,
+        name: &str,
+        directory: &'a Path,
+        console: Console,
+        (services, secrets): (Services, PathBuf),
+    ) -> Result<Self> {
         let lock = lock(directory)?;
         make_room(directory)?;
         scenario.expect = Expect { timing: false, ..Expect::default() };
@@ -48,8 +54,11 @@ impl<'a> LocalCluster<'a> {
         let own_mark = Arc::new(OnceLock::<String>::new());
         let (path, known_mark) = (directory.to_owned(), own_mark.clone());
         let tidy = move || known_mark.get().into_iter().for_each(|mark| remove_files(&path, mark));
-        let lab =
-            interrupts::start_lab(scenario, Options { gateways, services, secrets, ..Options::new(name, directory)? }, tidy)?;
+        let lab = interrupts::start_lab(
+            scenario,
+            Options { gateways, services, secrets, ..Options::new(name, directory)? },
+            tidy,
+        )?;
 
         let (inner, key) = lab.cluster();
         let site_binds = sky

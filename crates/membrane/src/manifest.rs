@@ -1,6 +1,12 @@
 //! The manifest: what an app may do and how much it may use. Nothing is granted by default.
 
-use std::{cell::Cell, collections::{BTreeMap, BTreeSet}, fmt, path::PathBuf, time::Duration};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    path::PathBuf,
+    time::Duration,
+};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use statite_protocol::{
-    Emission, MAX_CALL_BODY, MAX_HEADER_BYTES, MOST_OPEN_CALL_BYTES, MOST_OPEN_CALLS, NewCall, Seq, checked_header,
+    Emission, MAX_CALL_BODY, MAX_HEADER_BYTES, MOST_OPEN_CALL_BYTES, MOST_OPEN_CALLS, NewCall, Seq,
+    checked_header,
 };
 
 use crate::{
@@ -35,12 +36,15 @@ impl Membrane {
         let (open, spent) = (self.open_calls, &mut self.turn.spent);
         let (calls, bytes) = (spent.calls + 1, spent.call_bytes + raw.body.len());
         let has_room = open.count + calls <= MOST_OPEN_CALLS && open.bytes + bytes <= MOST_OPEN_CALL_BYTES;
-        let number = self.tape.number(Kind::Call, || if has_room { open.last.0 + calls as u64 } else { 0 })?;
+        let number =
+            self.tape.number(Kind::Call, || if has_room { open.last.0 + calls as u64 } else { 0 })?;
         if number == 0 {
             return Ok(Err(Declined::TooMany));
         }
         (spent.calls, spent.call_bytes) = (calls, bytes);
-        self.turn.emitted.push(Emission::Call(NewCall { body: Bytes::copy_from_slice(raw.body), ..head }.into()));
+        self.turn
+            .emitted
+            .push(Emission::Call(NewCall { body: Bytes::copy_from_slice(raw.body), ..head }.into()));
         self.state.awaited_calls.insert(number);
         Ok(Ok(number))
     }

@@ -106,7 +106,9 @@ pub fn readings(mut tape: &[u8]) -> impl Iterator<Item = Reading<'_>> {
         while let [tag, rest @ ..] = tape
             && (Revision::Inodes as u8..=u8::MAX).contains(tag)
         {
-            let has_number = [Kind::Gone, Kind::Unfinished, Kind::OpenTicket, Kind::Call].iter().any(|&it| it as u8 == *tag);
+            let has_number = [Kind::Gone, Kind::Unfinished, Kind::OpenTicket, Kind::Call]
+                .iter()
+                .any(|&it| it as u8 == *tag);
             tape = if has_number { rest.get(size_of::<u64>()..)? } else { rest };
         }
         let [tag] = take(&mut tape)?;

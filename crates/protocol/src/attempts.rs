@@ -246,6 +246,10 @@ impl Attempts {
                 self.heard.running = Some(status);
                 // A request that was accepted may itself be the one that runs.
                 let is_unexplained = request.overlap < Overlap::Open || status < REJECTED_FROM;
+                // A plain refusal may hold the same words. They alone never show that another request exists.
+                let is_only_words =
+                    status >= REJECTED_FROM && !matches!(status, 409 | 423) && retry_after.is_none();
+                let is_unexplained = is_unexplained && !(is_only_words && request.overlap == Overlap::None);
                 let is_news = is_unexplained && self.heard.unexplained.replace(status) != Some(status);
                 (is_news, retry_after)
             }

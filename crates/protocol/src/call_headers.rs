@@ -25,7 +25,8 @@ pub fn checked_header(name: &[u8], value: &[u8]) -> Option<(String, String)> {
     let is_token = name.iter().all(|byte| byte.is_ascii_alphanumeric() || b"!#$%&'*+-.^_`|~".contains(byte));
     let [name, value] = [name, value].map(String::from_utf8_lossy);
     let as_read = header_as_read(&name);
-    let is_hosts = HOSTS_HEADERS.contains(&&*as_read) || HOSTS_PREFIXES.iter().any(|it| as_read.starts_with(it));
+    let is_hosts =
+        HOSTS_HEADERS.contains(&&*as_read) || HOSTS_PREFIXES.iter().any(|it| as_read.starts_with(it));
     (is_text && is_token && !name.is_empty() && !is_hosts).then(|| (name.to_ascii_lowercase(), value.into()))
 }
 

@@ -113,7 +113,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (id, waits_for) = (it.id().to_string(), condition::waits_for(it));
         json!({ "id": id, "name": it.status().name, "state": it.state_name(), "waits_for": waits_for })
     };
-    let stuck: Vec<_> = open.iter().filter(|session| session.status().stuck_call.is_some()).collect();
+    let stuck: Vec<_> = open.iter().filter(|session| condition::stuck_call(session).is_some()).collect();
     let behind = versions.rows.iter().filter(|row| row.configuration == "behind");
     let json = json!({
         "hosts": rows, "open_sessions": open.len() + unheld.len(), "without_source": without_source,

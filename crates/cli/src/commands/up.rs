@@ -43,7 +43,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (scenario.sessions, scenario.faults, scenario.description) = Default::default();
     }
     let name = args.scenario.scenario.file_stem().unwrap_or_default().to_string_lossy();
-    let local_cluster = LocalCluster::start(scenario, &name, &args.dir, args.console.bind()?, args.services.load()?)?;
+    let local_cluster =
+        LocalCluster::start(scenario, &name, &args.dir, args.console.bind()?, args.services.load()?)?;
 
     let sky = &local_cluster.cluster.sky;
     let site = sky.sites().find_map(|site| sky.site_name(site)).unwrap_or_default();

@@ -43,7 +43,11 @@ pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io
     read_at_most(MAX_PAYLOAD + 1, response, body)
 }
 
-pub(super) fn read_at_most(limit: usize, response: &mut Response<Body>, body: &mut Vec<u8>) -> io::Result<()> {
+pub(super) fn read_at_most(
+    limit: usize,
+    response: &mut Response<Body>,
+    body: &mut Vec<u8>,
+) -> io::Result<()> {
     if response.headers().contains_key(UNKNOWN_LENGTH) {
         return Err(io::Error::other("the answer's Content-Length is not one number"));
     }
@@ -92,7 +96,9 @@ fn has_words_for_running(body: &[u8]) -> bool {
         let before = at.checked_sub(1).map_or(b' ', |before| body[before]);
         // An escape such as JSON's `\n` ends in a letter.
         let is_after_escape = at >= 2 && body[at - 2] == b'\\';
-        !before.is_ascii_alphabetic() || body[at].is_ascii_uppercase() > before.is_ascii_uppercase() || is_after_escape
+        !before.is_ascii_alphabetic()
+            || body[at].is_ascii_uppercase() > before.is_ascii_uppercase()
+            || is_after_escape
     };
     let letters = (0..body.len()).filter(|&at| body[at].is_ascii_alphabetic());
     let (letters, starts): (Vec<u8>, Vec<bool>) =

@@ -82,7 +82,8 @@ mod tests {
 
     #[test]
     fn at_the_limit_a_call_trades_its_latest_repeat_for_a_new_one_and_keeps_its_first_request() {
-        let (budget, call) = (RequestBudget::new(4), |effect| ((SessionId([1; 16]), None), Some(Seq(effect))));
+        let (budget, call) =
+            (RequestBudget::new(4), |effect| ((SessionId([1; 16]), None), Some(Seq(effect))));
         let [first, repeat] = [(); 2].map(|()| budget.permit(call(1)).unwrap());
         assert!(budget.permit(call(1)).is_none());
         assert_eq!([&first, &repeat].map(|it| it.1.load(Relaxed)), [false, true]);

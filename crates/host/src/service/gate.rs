@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use statite_protocol::Time;
 use ureq::Error;
 use ureq::unversioned::transport::{
-    Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, RustlsConnector, TcpConnector, Transport,
+    Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, RustlsConnector, TcpConnector,
+    Transport,
 };
 
 use super::early_answer::HearingOut;

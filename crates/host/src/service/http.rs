@@ -116,7 +116,10 @@ impl ServiceClient {
             *self.agent.lock() = agent(system_roots, DefaultResolver::default(), &self.address);
         }
         // The service's name may have moved to another address, while the old one keeps its connections open.
-        self.is_put_off.store(matches!(outcome, Ok(ServiceAnswer::Postponed { .. }) | Err(Unanswered::Status(_))), Relaxed);
+        self.is_put_off.store(
+            matches!(outcome, Ok(ServiceAnswer::Postponed { .. }) | Err(Unanswered::Status(_))),
+            Relaxed,
+        );
         let mut connect_time = self.connect_time.lock();
         let has_run_out = matches!(outcome, Err(Unanswered::Http(ureq::Error::Timeout(Timeout::Connect))));
         *connect_time = if has_run_out && *connect_time < LONGEST_CONNECT_TIME {

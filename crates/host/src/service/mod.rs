@@ -21,8 +21,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use statite_cluster::{ClusterFile, service_for};
 use statite_membrane::{Bundle, Engine, Program};
+use statite_protocol::wire::Response;
 use statite_protocol::{
-    BundleHash, Call, CallRequest, RequestEnd, Input, LONGEST_REQUEST, RequestId, ServiceAnswer, SessionId, SessionSpec, Term,
+    BundleHash, Call, CallRequest, Input, LONGEST_REQUEST, RequestEnd, RequestId, ServiceAnswer, SessionId,
+    SessionSpec, Term,
 };
 use statite_store::Bundles;
 use statite_sys::Worker;
@@ -68,10 +70,26 @@ struct SessionCaller {
 }
 
 impl ServiceCallers {
-    pub fn new(bundles: Bundles, engine: Engine, telemetry: Arc<Telemetry>, mailbox: Mailbox, secrets: &Path) -> Self {
+    pub fn new(
+        bundles: Bundles,
+        engine: Engine,
+        telemetry: Arc<Telemetry>,
+        mailbox: Mailbox,
+        secrets: &Path,
+    ) -> Self {
         let (sessions, leases, last_request) = Default::default();
         let budget = RequestBudget::new(machine::open_file_limit());
-        Self { sessions, leases, last_request, budget, bundles, engine, telemetry, mailbox, secrets: secrets.into() }
+        Self {
+            sessions,
+            leases,
+            last_request,
+            budget,
+            bundles,
+            engine,
+            telemetry,
+            mailbox,
+            secrets: secrets.into(),
+        }
     }
 
     pub fn add(&mut self, session: SessionId, spec: &Arc<SessionSpec>) {
@@ -109,9 +127,18 @@ impl ServiceCallers {
         }
     }
 
-    /// Why the last attempt at the session's effect failed, if it did.
-    pub fn last_failure(&self, session: SessionId) -> Option<String> {
-        self.sessions.get(&session)?.0.failure.lock().clone()
+    /// Adds to each stuck effect in a status why its last attempt failed.
+    pub fn explain(&self, mut response: Response) -> Response {
+        if let Response::Status(status) = &mut response {
+            for held in &mut status.sessions {
+                if let Some((stuck, (caller, _))) =
+                    held.stuck_call.as_mut().zip(self.sessions.get(&held.session))
+                {
+                    stuck.error = caller.failure.lock().clone();
+                }
+            }
+        }
+        response
     }
 
     /// Makes one request to a named service, and reports its end. `file` is `None` if this host must not call.
@@ -125,14 +152,18 @@ impl ServiceCallers {
             }
             mailbox.input(Input::RequestEnded { session, id, end })
         };
-        let Some(file) = file else { return report(RequestEnd::Unsent("this host has left the cluster".into())) };
-        let Some(permit) = self.budget.permit(((session, Some(request.call.service.clone())), Some(number))) else {
+        let Some(file) = file else {
+            return report(RequestEnd::Unsent("this host has left the cluster".into()));
+        };
+        let Some(permit) = self.budget.permit(((session, Some(request.call.service.clone())), Some(number)))
+        else {
             return report(RequestEnd::Unsent(TOO_MANY_REQUESTS.into()));
         };
         let (bundles, engine, secrets) = (self.bundles.clone(), self.engine, self.secrets.clone());
         let send = move || -> Result<RequestEnd, String> {
             let bundle = find_bundle(&bundles, engine, &request.bundle)?;
-            let service = service_for(&file.services, &request.call.service, &bundle.manifest().name, request.bundle)?;
+            let service =
+                service_for(&file.services, &request.call.service, &bundle.manifest().name, request.bundle)?;
             gate::hang_up_on(permit.hang_up());
             Ok(named::send(service, &secrets, &request, until))
         };
@@ -188,10 +219,8 @@ impl SessionCaller {
         not_after: LeaseEnd,
         report: impl Fn(ServiceAnswer) + Send + Sync + 'static,
     ) -> Result<(), String> {
-        let permit = self
-            .budget
-            .permit(((self.spec.id(), None), call.effect_number()))
-            .ok_or(TOO_MANY_REQUESTS)?;
+        let permit =
+            self.budget.permit(((self.spec.id(), None), call.effect_number())).ok_or(TOO_MANY_REQUESTS)?;
         let mut latest = self.requests.lock();
         latest.take_if(|requests| !requests.are_for(term, &call));
         let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone(), report));

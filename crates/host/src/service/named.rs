@@ -19,7 +19,8 @@ use super::{answer, gate, http};
 /// For finding the address, and again for connecting.
 const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// These may hold a credential that the service has given in return for the secret, or are about the connection.
-const WITHHELD_HEADERS: [&str; 5] = ["authorization", "connection", "set-cookie", "set-cookie2", "transfer-encoding"];
+const WITHHELD_HEADERS: [&str; 5] =
+    ["authorization", "connection", "set-cookie", "set-cookie2", "transfer-encoding"];
 
 /// Call it on a thread that has made no other request, since that is how the gate tells whether a byte was written.
 pub(super) fn send(service: &Service, secrets: &Path, request: &CallRequest, until: Instant) -> RequestEnd {
@@ -64,7 +65,11 @@ fn agent(service: &Service, until: Instant) -> Agent {
 }
 
 /// The operator's headers replace any of the app's that a server could take for them.
-fn head(service: &Service, secret: Option<&Secret>, request: &CallRequest) -> ureq::http::Result<Request<()>> {
+fn head(
+    service: &Service,
+    secret: Option<&Secret>,
+    request: &CallRequest,
+) -> ureq::http::Result<Request<()>> {
     let NewCall { method, path, headers, body, .. } = &request.call;
     let operators = service.headers().keys().map(String::as_str).chain(secret.map(|_| service.header()));
     let operators = Vec::from_iter(operators.map(header_as_read));
@@ -97,7 +102,9 @@ fn read_answer(mut response: Response<Body>, secret: Option<&Secret>) -> Request
     let is_cut = has_broken_off || body.len() > kept;
     body.truncate(kept);
     let headers = (response.headers().iter())
-        .filter(|(name, _)| !WITHHELD_HEADERS.contains(&name.as_str()) && !name.as_str().starts_with("statite-"))
+        .filter(|(name, _)| {
+            !WITHHELD_HEADERS.contains(&name.as_str()) && !name.as_str().starts_with("statite-")
+        })
         .map(|(name, value)| (masked(name.as_ref(), secret), masked(value.as_bytes(), secret)))
         .collect();
     let answer = HttpAnswer { status: response.status().as_u16(), headers, body: body.into(), is_cut };

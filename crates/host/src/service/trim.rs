@@ -158,7 +158,8 @@ impl Answer {
 
     /// A header that only the app reads is kept whole or not at all.
     fn takes_other_header(&mut self, name: &str, value: &str) -> bool {
-        let is_plain = !self.is_line_cut && !name.starts_with("statite-") && name.parse::<HeaderName>().is_ok();
+        let is_plain =
+            !self.is_line_cut && !name.starts_with("statite-") && name.parse::<HeaderName>().is_ok();
         let left = self.header_room.checked_sub(name.len() + value.len());
         let Some(left) = left.filter(|_| is_plain && self.other_headers < MOST_HEADERS) else { return false };
         (self.header_room, self.other_headers) = (left, self.other_headers + 1);

@@ -20,7 +20,9 @@ const HEADER_BYTES: u32 = 16;
 pub(super) fn define(linker: &mut Linker<Membrane>) -> Result<()> {
     linker
         .func_wrap(MODULE, "call", call)?
-        .func_wrap(MODULE, "call_give_up", |mut caller: Caller, call| status(caller.data_mut().give_up_call(call)))?
+        .func_wrap(MODULE, "call_give_up", |mut caller: Caller, call| {
+            status(caller.data_mut().give_up_call(call))
+        })?
         .func_wrap(MODULE, "answer_headers", answer_headers)?;
     Ok(())
 }

@@ -367,7 +367,7 @@ impl<'a> Inspection<'a> {
             summary.unsupported_wasi.extend(self.polls.then(|| "poll_oneoff".into()));
             self.reasons.extend(summary.handlers.is_empty().then_some(Reason::NoHandler));
             let is_deaf = !summary.handlers.contains(&abi::CALL_DONE.name);
-            let makes_calls = summary.capabilities.contains(&Capability::Services);
+            let makes_calls = summary.capabilities.contains(&crate::Capability::Services);
             self.reasons.extend((makes_calls && is_deaf).then_some(Reason::NoCallHandler));
         } else if self.uses_host_calls || !summary.handlers.is_empty() {
             self.reasons.push(Reason::CommandAndReactor);

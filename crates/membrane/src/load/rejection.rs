@@ -39,7 +39,9 @@ pub enum Reason {
     NoWorker,
     #[error("it submits jobs, but could not run them; export `statite_job_run`")]
     NoJobHandler,
-    #[error("it calls services, but could not be told that an outcome is unknown; export `statite_call_done`")]
+    #[error(
+        "it calls services, but could not be told that an outcome is unknown; export `statite_call_done`"
+    )]
     NoCallHandler,
     #[error("a data segment is not at a constant address inside its initial memory; link it statically")]
     DataSegment,

@@ -75,6 +75,15 @@ impl Calls {
         OpenCalls { last: self.last, count: self.open.len(), bytes }
     }
 
+    /// The calls that are unknown, or would be after a restore.
+    pub fn without_known_outcome(&self) -> Vec<Seq> {
+        self.open
+            .iter()
+            .filter(|(_, it)| it.outcome.is_none() || it.is_unknown())
+            .map(|(&call, _)| call)
+            .collect()
+    }
+
     pub(crate) fn get(&self, call: Seq) -> Option<&OpenCall> {
         self.open.get(&call)
     }

@@ -15,7 +15,7 @@ use super::condition::{waits_for, why_unsaved};
 use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
 use super::unlogged_save::UnloggedSave;
-use super::{doubtful_bases, forced_close, untold};
+use super::{doubtful_bases, forced_close, open_calls, untold};
 use crate::exit;
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
@@ -184,6 +184,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     if let Some(untold) = untold.filter(|_| is_closed) {
         text += &format!("\nIts turns had stopped, so {}", untold::describe(untold));
     }
+    text.extend(open_calls::lines(&session.status().calls).map(|line| format!("\nCall {line}")));
     if let Some((directory, is_saved)) = args.save.zip(is_saved) {
         text += &match is_saved {
             true => format!("\nAll that it acknowledged is saved in {}", directory.display()),
@@ -200,7 +201,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     let waiting = waits_for(&session).filter(|_| !is_closed);
     let json = json!({
         "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved, "silent_stations": silent,
-        "untold_answers": untold.map(untold::json),
+        "untold_answers": untold.map(untold::json), "calls": open_calls::json(&session.status().calls),
         "unconfirmed_clients": unconfirmed,
     });
     out.print(json, &text);

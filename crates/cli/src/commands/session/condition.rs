@@ -4,6 +4,7 @@ use statite_admin::SessionSurvey;
 use statite_protocol::wire::{State, TAKEN_OVER};
 use statite_protocol::{ClientId, Dispute, StationId};
 
+use super::open_calls;
 use crate::output::{count, list, printable, span};
 
 /// `None` if it waits for nothing.
@@ -120,9 +121,9 @@ fn starved_jobs(session: &SessionSurvey) -> Option<String> {
     Some(format!("an idle core on {source}, where its jobs are starved"))
 }
 
-/// What its effects wait for, if that has taken long.
+/// What its effects or calls wait for, if that has taken long.
 pub fn stuck_call(session: &SessionSurvey) -> Option<String> {
-    let stuck = session.status().stuck_call.as_ref()?;
+    let Some(stuck) = &session.status().stuck_call else { return open_calls::stuck(&session.status().calls) };
     let last = match stuck.status {
         Some(status) => format!("it last answered {status}, and is called again in {}", span(stuck.retry_in)),
         None => match &stuck.error {

@@ -12,10 +12,10 @@ use statite_membrane::Bundle;
 use statite_protocol::{MemberId, Needs, SessionId, SiteId, SiteName};
 
 use crate::cluster_files::choose_site;
-use crate::service_args::{APPLY_IT, ensure_app_may_call};
 use crate::commands::deploy::{movable, movable_bundle};
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
+use crate::service_args::{APPLY_IT, ensure_app_may_call};
 
 /// Stations write a session's name with each of its marks.
 const LONGEST_NAME: usize = 1024;

@@ -9,6 +9,7 @@ use statite_protocol::{HostId, JobNeeds, SiteName};
 use statite_sky::Sky;
 
 use super::condition::{advice, waits_for};
+use super::open_calls;
 use crate::output::{mib, millis, or_dash, printable, span};
 
 pub fn table(sky: &Sky, sessions: &[SessionSurvey], unheld: &[Unheld]) -> String {
@@ -52,7 +53,7 @@ pub fn unheld_json(sky: &Sky, session: &Unheld) -> Value {
         "site_known": sky.site_named(&session.site).is_some(), "cell": session.cell,
         "state": session.state_name(), "waits_for": session.waits_for(), "holders": [],
         "unanswered_jobs": null, "job_cores": null, "worker_bytes": null, "jobs_starved": null,
-        "app": null, "restored_from": null, "unanswered_effects": null, "term": null, "source": null, "successor": null,
+        "app": null, "restored_from": null, "unanswered_effects": null, "calls": null, "term": null, "source": null, "successor": null,
         "standby": null, "moves_in_ms": null, "clients": null, "state_bytes": null, "cores": null,
     })
 }
@@ -79,6 +80,7 @@ pub fn details(sky: &Sky, session: &SessionSurvey) -> String {
     if status.unanswered_effects > 0 {
         text += &format!("Effects\t{} unanswered\n", status.unanswered_effects);
     }
+    text += &open_calls::lines(&status.calls).map(|line| format!("Call\t{line}\n")).collect::<String>();
     text += &format!("Clients\t{}\n", status.clients);
     if status.pending_inputs > 0 {
         text += &format!("Inputs\t{} pending for over 10 s\n", status.pending_inputs);
@@ -139,6 +141,7 @@ pub fn json(sky: &Sky, session: &SessionSurvey) -> Value {
             "effect": it.effect, "for_ms": millis(it.age), "status": it.status, "retry_in_ms": millis(it.retry_in),
             "error": it.error,
         })),
+        "calls": open_calls::json(&status.calls),
         "term": status.term,
         "source": session.source(),
         "successor": successor,

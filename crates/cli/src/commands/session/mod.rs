@@ -8,6 +8,7 @@ mod disagreement;
 mod doubtful_bases;
 mod forced_close;
 mod later_owners;
+mod open_calls;
 mod restore;
 mod resume;
 mod save;

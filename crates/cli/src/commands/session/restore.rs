@@ -20,9 +20,9 @@ use super::save::{CHOOSE_A_STATE, UNCONFIRMED, left_out};
 use super::shortfall::Shortfall;
 use super::{disagreement, doubtful_bases};
 use crate::exit;
-use crate::service_args::{APPLY_IT, ensure_app_may_call};
 use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
+use crate::service_args::{APPLY_IT, ensure_app_may_call};
 
 const HOSTS_NAMED: usize = 8;
 const DELETING_TIME: Duration = Duration::from_secs(5);
@@ -188,6 +188,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "after_the_save": missing.filter(|_| later_owners.is_empty()), "later_owners": later_owners,
         "short_of": state.saved.short_of.map(|end| end.index),
         "stopped_by": state.stopped_by.as_ref().map(|it| json!({ "entry": it.position, "how": it.why })),
+        "unknown_calls": state.ledger.calls.without_known_outcome(),
         "diverged_effects": state.diverged_effects,
     });
     out.print(json, &text);
@@ -384,6 +385,10 @@ fn explain(state: &SavedState, shortfall: &Shortfall, repeated: u64) -> String {
         lines.push(format!("  client {}: inputs {first} to {last}", client.0));
     }
     lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));
+    let unknown = state.ledger.calls.without_known_outcome();
+    lines.extend((!unknown.is_empty()).then(|| {
+        format!("These calls may or may not have been carried out. They are not sent again, and the app is told: {}.", list(&unknown))
+    }));
     lines.extend((!state.saved.confirmed).then(|| UNCONFIRMED.into()));
     if repeated > 0 && state.diverged_effects > 0 {
         lines.push(format!(

@@ -9,13 +9,19 @@ use super::*;
 const TOKEN: &str = "s3cret-of-the-site";
 
 fn post(body: &[u8]) -> NewCall {
-    NewCall { method: "POST".into(), path: "/orders".into(), body: body.to_vec().into(), ..NewCall::default() }
+    NewCall {
+        method: "POST".into(),
+        path: "/orders".into(),
+        body: body.to_vec().into(),
+        ..NewCall::default()
+    }
 }
 
 fn send_to(port: u16, entry: &str, call: NewCall, within: Duration) -> RequestEnd {
     let secrets = tempfile::tempdir().unwrap();
     fs::write(secrets.path().join("token"), format!("\u{feff}{TOKEN}\r\n")).unwrap();
-    let service = toml::from_str(&format!("url = 'http://127.0.0.1:{port}/api'\napps = []\n{entry}")).unwrap();
+    let service =
+        toml::from_str(&format!("url = 'http://127.0.0.1:{port}/api'\napps = []\n{entry}")).unwrap();
     let (session, id, number, key) = (SessionId([1; 16]), RequestId(1), Seq(1), "key".into());
     let request = CallRequest { session, id, number, key, bundle: [0; 32], call, within };
     let sender = thread::spawn(move || send(&service, secrets.path(), &request, Instant::now() + within));
@@ -23,7 +29,11 @@ fn send_to(port: u16, entry: &str, call: NewCall, within: Duration) -> RequestEn
 }
 
 /// The server is given the request's head. Also checks that no second connection was made.
-fn exchange(entry: &str, call: NewCall, serve: impl FnOnce(String, BufReader<TcpStream>) + Send) -> RequestEnd {
+fn exchange(
+    entry: &str,
+    call: NewCall,
+    serve: impl FnOnce(String, BufReader<TcpStream>) + Send,
+) -> RequestEnd {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let end = thread::scope(|scope| {
         scope.spawn(|| {
@@ -50,7 +60,15 @@ fn answered(end: RequestEnd) -> HttpAnswer {
 
 #[test]
 fn every_method_is_sent_with_the_operators_headers_in_place_of_the_apps() {
-    let bodies = [("GET", ""), ("HEAD", ""), ("OPTIONS", ""), ("DELETE", ""), ("DELETE", "a"), ("PUT", ""), ("PATCH", "a")];
+    let bodies = [
+        ("GET", ""),
+        ("HEAD", ""),
+        ("OPTIONS", ""),
+        ("DELETE", ""),
+        ("DELETE", "a"),
+        ("PUT", ""),
+        ("PATCH", "a"),
+    ];
     for (method, body) in bodies {
         let headers = [("x_api_key", "mine"), ("x-tenant", "mine"), ("x-note", "${token}")];
         let headers = headers.map(|(name, value)| (name.into(), value.into())).into();
