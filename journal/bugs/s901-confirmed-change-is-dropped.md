@@ -1,4 +1,4 @@
-Partly fixed. **S901: a confirmed revocation or site can be dropped if every host and station that answers has a disk from before it, or if one of its hosts is on an old disk and another has been emptied.** It used to take only one old disk, or two empty ones.
+Fixed. **S901: one old disk, or two empty ones, could drop a confirmed revocation or site.** It can still be dropped if every host and station that answers has a disk from before it, which is in the fault model.
 
 Found by a review of the code and the journal. Two hosts of three confirmed a change while the stations were down. One fell silent, the other lost the change, and a rival `apply` or `retire` then exited with 0.
 A tester who followed up others' leads found that stations which learnt the change later did not hand it on.
@@ -47,10 +47,27 @@ A station now says whom it *answers for* (`station/src/comparison.rs`): itself, 
 A station that never has more than a bare majority in range, even in turn, stays in doubt. That matters only while exactly a bare majority answers.
 `--new-site` on a replacement disk is believed. The model has no configuration, so the rule is not in it.
 
-## What is left
-**An old disk beside an emptied host.** `the_other_host_is_emptied_and_the_stations_are_silent` shows it, and is expected to fail. The emptied host catches up from the old disk and counts again, so more than a bare majority answers, and no station is waited for.
-It takes two hosts' disks, and every station that has the change must be silent or have lost it. A rule could tell, since the host knows that its disk is new: it could count only towards a bare majority until every station has answered. That is not built.
+## An old disk beside an emptied host
+The emptied host caught up from the old disk and counted again. More than a bare majority then answered, so no station was waited for, and the rival exited with 0.
+A host whose stored configuration was damaged did not even catch up: it fell back on its cluster file, and went on counting.
 
+Such a host is now *in doubt* (`host/src/configuration/catch_up.rs`). It counts towards a majority once it has caught up, as before, and its copy of a new change is as good as any. But it is no second witness to what was confirmed earlier.
+- A change of the layout and `retire` wait for the stations unless more than a bare majority of those who answer are not in doubt.
+- A station leaves such a host out when it looks for more than a bare majority with its version. It used to count even a host that had yet to catch up.
+- The doubt ends, and that is stored, once the host has compared with more than a bare majority that is not in doubt. With three hosts that cannot happen. So it also ends once the host has compared with every host, and heard from every station, that is not revoked.
+- When every host answers, a revoked or emptied station is not waited for. Nobody is left who could have its copy, and a cluster with a replaced host must still be able to replace its stations.
+- Damage to every stored copy of the configuration counts as an empty disk, and is recorded before the copies are written again.
+
+| Option | Outcome |
+|---|---|
+| A replaced host does not count at all until the stations have answered | Rejected. With the stations dead it could never confirm their revocation |
+| The next confirmed change of the layout ends the doubt | Rejected. It needs no new message, but a host that was replaced months ago would block a change whenever a station is silent |
+| The host asks the stations by itself | Chosen. The same message tells a station not to take it for a witness |
+
+With three hosts, of which one has been replaced since a station last ran, the layout cannot change until that station runs or is revoked.
+A configuration file that has been deleted, beside an intact `disk-ids`, looks like that of a host which has never stored one. It is an old disk to this rule.
+
+## What is left
 **Only old disks.** `the_stations_are_put_back_too` shows it, and is expected to fail: every host and station that answers has a disk from before the change, and all others that have it are silent.
 Nobody who answers has seen the change, so this looks exactly like a power cut with one dead host, after which commands must work. It takes at least two old disks:
 - A bare majority confirmed it. The host that it shares with the rival's majority, and each counting station that stored it, is on an older disk.
@@ -65,6 +82,7 @@ With one host of three down, a cluster's first stations are put in force, but th
 The four histories of `retirement_out_of_reach` have no station, so their set-ups now expect status 1. So do the first two of `emptied_host_in_a_majority`, and its third has stations.
 `audit/cases/run S901`. The first `apply` of `station_keeps_a_change_to_itself` would now be refused. So all three hosts take it, and two return on old disks. The demand is the same.
 In `the_station_that_has_it_is_emptied`, `_damaged` and `_revoked`, the rival exited with 0 before their fix. Each then demands that a bare majority can go on once every host has been seen.
+`the_other_host_is_emptied_and_the_stations_are_silent`, and its twin with a damaged host, also demand that the doubt outlasts a restart, and ends once the stations have run.
 `confirmed_change_is_dropped` repeats its command with the stations that it asks for, or else it would end before its demand.
 
 ## A second reading

@@ -145,6 +145,8 @@ pub struct HostInfo {
     pub stamp: Stamp,
     /// It started with an empty disk, and does not count towards a majority yet.
     pub is_catching_up: bool,
+    /// It may have lost a change that it had confirmed, and have caught up from an old disk.
+    pub is_in_doubt: bool,
     /// From the last `RecordConfirmation`.
     pub confirmed_layout: Option<LayoutOrigin>,
     pub build: String,

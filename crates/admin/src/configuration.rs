@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, Stamp, TooFew};
+use statite_cluster::{
+    Cluster, ClusterFile, Configuration, Heard, LayoutOrigin, Quorum, Signed, Stamp, TooFew,
+};
 use statite_net::{CellId, Certificate, HostAddress, ProcessId, StationId};
 
 use super::{
@@ -20,8 +22,12 @@ impl Operator {
             _ => Err(OperatorError::Garbled(host.host)),
         };
         let infos = Vec::from_iter(hosts.iter().zip(self.call_each(hosts, &Call::HostInfo)).map(info));
-        let behind = hosts.iter().zip(&infos).filter(|(_, it)| it.as_ref().is_ok_and(|it| it.is_catching_up));
-        self.catching_up.extend(behind.map(|(process, _)| process.host));
+        for (process, info) in
+            hosts.iter().zip(&infos).filter_map(|(it, info)| Some((it, info.as_ref().ok()?)))
+        {
+            self.catching_up.extend(info.is_catching_up.then_some(process.host));
+            self.in_doubt.extend(info.is_in_doubt.then_some(process.host));
+        }
         infos
     }
 
@@ -35,6 +41,7 @@ impl Operator {
         if verdicts(answering, &self.catching_up) != with_all {
             self.within(CATCHING_UP_TIME, |operator| {
                 operator.catching_up.clear();
+                operator.in_doubt.clear();
                 let seen = operator.collect_from(answering);
                 (verdicts(&seen, &operator.catching_up) == with_all).then_some(())
             });
@@ -85,14 +92,25 @@ impl Operator {
         !self.quorum().overlaps_twice(hosts, &self.catching_up)
     }
 
+    /// Whether the majority `hosts` may all lack a confirmed change, with only one of them on an old disk.
+    pub fn may_lack_a_change(&self, hosts: &[ProcessId]) -> bool {
+        !self.quorum().overlaps_twice(hosts, &self.in_doubt)
+    }
+
     /// The stations that may have had a confirmed change which all of the majority `hosts` lack. They are silent, have yet
     /// to pass it on, or have been emptied or revoked.
     pub fn stations_missing_beside(&mut self, hosts: &[ProcessId]) -> Vec<StationId> {
-        if !self.is_bare_majority(hosts) {
+        if !self.may_lack_a_change(hosts) {
             return Vec::new();
         }
         let Cluster { file, sky, .. } = &self.cluster;
         let stations = Vec::from_iter(file.stations());
+        // No silent host has what a station has lost, so there is nothing to wait for but the stations that are left.
+        if !self.is_bare_majority(hosts)
+            && self.quorum().needs_no_other_host(&Heard::of(hosts, &self.in_doubt), &file.revoked.hosts)
+        {
+            return self.await_info(&stations, CATCHING_UP_TIME, &StationCall::Info, |it| !it.is_spreading);
+        }
         // The change that removed a site has heard from its stations.
         let revoked = file.revoked.stations.iter().filter(|it| sky.site_named(&it.site).is_some());
         let mut missing = BTreeSet::from_iter(stations.iter().chain(revoked).copied());

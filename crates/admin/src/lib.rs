@@ -140,6 +140,8 @@ pub struct Operator {
     silent_stations: BTreeSet<StationId>,
     /// Hosts that have said so. What they answered then does not count, even if they have caught up since.
     catching_up: BTreeSet<HostId>,
+    /// The same for [`HostInfo::is_in_doubt`].
+    in_doubt: BTreeSet<HostId>,
 }
 
 impl Operator {
@@ -169,6 +171,7 @@ impl Operator {
             keeps_own_version: false,
             silent_stations: BTreeSet::new(),
             catching_up: BTreeSet::new(),
+            in_doubt: BTreeSet::new(),
         })
     }
 

@@ -29,6 +29,11 @@ pub enum Message {
     Standing(Box<Standing>),
     /// A `Have` for a host whose key the sender has retired. That host may know none of the keys since.
     Retirement(Stamp, Vec<Endorsement>),
+    /// For a station, before each `Have`: whether the host may have lost a change that it had confirmed. It is repeated
+    /// while that holds, until the station answers with `NothingToPassOn`.
+    InDoubt(bool),
+    /// The host has taken every version of this station's that may have been confirmed.
+    NothingToPassOn,
 }
 
 /// Drawn at random by a host that starts with an empty disk.
@@ -42,6 +47,8 @@ pub struct Standing {
     pub first_disk: DiskId,
     /// Whether the sender counts.
     pub counts: bool,
+    /// Whether the sender may have lost a change that it had confirmed.
+    pub is_in_doubt: bool,
     pub stamp: Stamp,
     pub reserved_layout: Option<LayoutOrigin>,
     pub confirmed_layout: Option<LayoutOrigin>,

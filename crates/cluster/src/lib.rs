@@ -25,7 +25,7 @@ pub use cluster::Cluster;
 pub use configuration::Configuration;
 pub use file::{ClusterFile, FileError};
 pub use layout_origin::LayoutOrigin;
-pub use quorum::{Quorum, TooFew};
+pub use quorum::{Heard, Quorum, TooFew};
 pub use replace::replace_file;
 pub use retirement::RetirementNotices;
 pub use revoked::{Revoked, RevokedClient};

@@ -29,6 +29,37 @@ pub struct Quorum {
     has_new_stations: bool,
 }
 
+/// Hosts whose configuration has been seen. One that has lost its disk is *in doubt*: it may have caught up from an old
+/// disk, so it is no second witness beside that.
+#[derive(Clone, Debug, Default)]
+pub struct Heard {
+    is_sure: BTreeMap<HostId, bool>,
+}
+
+impl Heard {
+    pub fn of(processes: &[ProcessId], in_doubt: &BTreeSet<HostId>) -> Self {
+        let hosts = processes.iter().filter(|it| it.cell.is_first()).map(|it| it.host);
+        Self { is_sure: hosts.map(|it| (it, !in_doubt.contains(&it))).collect() }
+    }
+
+    /// Returns whether that is news.
+    pub fn add(&mut self, host: HostId, is_in_doubt: bool) -> bool {
+        !self.is_sure_of(host) && self.is_sure.insert(host, !is_in_doubt) != Some(!is_in_doubt)
+    }
+
+    pub fn is_sure_of(&self, host: HostId) -> bool {
+        self.is_sure.get(&host) == Some(&true)
+    }
+
+    fn has(&self, host: HostId) -> bool {
+        self.is_sure.contains_key(&host)
+    }
+
+    fn overlap_twice(&self, hosts: &Hosts) -> bool {
+        hosts.keys().filter(|it| self.is_sure_of(**it)).count() > hosts.len().div_ceil(2)
+    }
+}
+
 #[derive(Debug)]
 pub struct TooFew {
     count: usize,
@@ -89,19 +120,20 @@ impl Quorum {
 
     /// Whether `processes` have two hosts in common with every majority, so that one disk cannot hide a change.
     pub fn overlaps_twice(&self, processes: &[ProcessId], catching_up: &BTreeSet<HostId>) -> bool {
-        let present = BTreeSet::from_iter(processes.iter().filter(|it| it.cell.is_first()).map(|it| it.host));
+        self.needs_nobody_else(&Heard::of(processes, catching_up))
+    }
+
+    /// Whether no host that has yet to be heard can have a confirmed change which `heard` lack, even if one is on an old
+    /// disk. They overlap every majority twice, or lack only `revoked` hosts, which can pass nothing on.
+    pub fn needs_no_other_host(&self, heard: &Heard, revoked: &BTreeSet<HostId>) -> bool {
         [&self.current].into_iter().chain(&self.former).all(|hosts| {
-            let counted = hosts.keys().filter(|it| present.contains(it) && !catching_up.contains(it)).count();
-            counted > hosts.len().div_ceil(2)
+            heard.overlap_twice(hosts) || hosts.keys().all(|it| heard.has(*it) || revoked.contains(it))
         })
     }
 
-    /// Whether `present` overlap every majority twice, or lack only `revoked` hosts, which can pass nothing on.
-    pub fn needs_no_station(&self, present: &BTreeSet<HostId>, revoked: &BTreeSet<HostId>) -> bool {
-        [&self.current].into_iter().chain(&self.former).all(|hosts| {
-            hosts.keys().filter(|it| present.contains(it)).count() > hosts.len().div_ceil(2)
-                || hosts.keys().all(|it| present.contains(it) || revoked.contains(it))
-        })
+    /// Whether `heard` have every confirmed change, even if one is on an old disk.
+    pub fn needs_nobody_else(&self, heard: &Heard) -> bool {
+        [&self.current].into_iter().chain(&self.former).all(|hosts| heard.overlap_twice(hosts))
     }
 
     /// Whether `host` has every confirmed change that any other still has, given all that `peers` have. Each comes with
@@ -209,10 +241,24 @@ mod tests {
         let suffice = |hosts: u32, present: u32, revoked: &[u32]| {
             let revoked = revoked.iter().copied().map(HostId).collect();
             let quorum = Quorum::of(&book(&Vec::from_iter(0..hosts)));
-            quorum.needs_no_station(&(0..present).map(HostId).collect(), &revoked)
+            let present = book(&Vec::from_iter(0..present)).processes();
+            quorum.needs_no_other_host(&Heard::of(&present, &BTreeSet::new()), &revoked)
         };
         assert!(suffice(5, 4, &[]) && suffice(1, 1, &[]) && suffice(3, 2, &[2]));
         assert!(!suffice(3, 2, &[]) && !suffice(5, 3, &[4]));
+    }
+
+    #[test]
+    fn a_host_in_doubt_is_no_second_witness_but_leaves_nobody_to_wait_for() {
+        let verdicts = |hosts: u32, present: u32| {
+            let [all, some] = [hosts, present].map(|count| book(&Vec::from_iter(0..count)));
+            let (quorum, heard) = (Quorum::of(&all), Heard::of(&some.processes(), &[HostId(0)].into()));
+            (quorum.needs_nobody_else(&heard), quorum.needs_no_other_host(&heard, &BTreeSet::new()))
+        };
+        assert_eq!(
+            [verdicts(3, 3), verdicts(5, 4), verdicts(5, 5)],
+            [(false, true), (false, false), (true, true)]
+        );
     }
 
     #[test]

@@ -4,12 +4,13 @@
 //! emptied, or revoked while it is silent. It is no longer needed once more than a bare majority has had the same version,
 //! since that version then has every change that was confirmed before.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 
 use parking_lot::Mutex;
-use statite_cluster::{Cluster, Quorum, Stamp, replace_file};
+use statite_cluster::{Cluster, Heard, Quorum, Stamp, replace_file};
 use statite_net::{HostId, StationId};
+use statite_terminal::Uplink;
 
 use crate::directory::Directory;
 
@@ -59,18 +60,20 @@ impl AnswersFor {
 pub(crate) struct Comparison {
     stamp: Stamp,
     quorum: Quorum,
-    agreeing: BTreeSet<HostId>,
+    agreeing: Heard,
 }
 
 impl Comparison {
     pub fn with(Cluster { configuration, .. }: &Cluster) -> Self {
-        Self { stamp: configuration.stamp, quorum: configuration.quorum(), agreeing: BTreeSet::new() }
+        Self { stamp: configuration.stamp, quorum: configuration.quorum(), agreeing: Heard::default() }
     }
 
-    /// Returns whether these reports complete it.
-    pub fn take(&mut self, reported: &BTreeMap<HostId, Stamp>, revoked: &BTreeSet<HostId>) -> bool {
-        let before = self.agreeing.len();
-        self.agreeing.extend(reported.iter().filter(|(_, it)| **it == self.stamp).map(|(&host, _)| host));
-        self.agreeing.len() > before && self.quorum.needs_no_station(&self.agreeing, revoked)
+    /// Returns whether the present reports complete it.
+    pub fn take(&mut self, uplink: &Uplink, revoked: &BTreeSet<HostId>) -> bool {
+        let mut has_grown = false;
+        for (&host, _) in uplink.reported().iter().filter(|(_, it)| **it == self.stamp) {
+            has_grown |= self.agreeing.add(host, uplink.is_in_doubt(host));
+        }
+        has_grown && self.quorum.needs_no_other_host(&self.agreeing, revoked)
     }
 }

@@ -5,15 +5,18 @@
 //!
 //! At its first start a host has confirmed nothing, and must count at once, or no cluster could begin. Its neighbours
 //! tell the two apart: each disk gets a random id, and they remember the first that they have seen of each host.
+//!
+//! The one host that has given it all may have been on an old disk. So it stays *in doubt*, and is no second witness beside
+//! that disk, until it has compared with more than a bare majority, or with every host and station that is not revoked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use statite_cluster::Quorum;
 use statite_cluster::gossip::{DiskId, Standing};
-use statite_net::HostId;
+use statite_cluster::{ClusterFile, Heard, Quorum};
+use statite_net::{HostId, StationId};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const ASKED_AT_ONCE: usize = 8;
@@ -21,10 +24,27 @@ const ASKED_AT_ONCE: usize = 8;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct DiskIds {
     own: DiskId,
-    /// Some peer has known this host with another disk.
+    /// Some peer has known this host with another disk, or its stored configuration was lost.
     is_replacement: bool,
     counts: bool,
+    /// A replacement has regained every confirmed change that anybody still has.
+    #[serde(default)]
+    has_regained_all: bool,
     first_of_peers: BTreeMap<HostId, DiskId>,
+}
+
+impl DiskIds {
+    pub fn lose_configuration(&mut self) {
+        (self.is_replacement, self.counts, self.has_regained_all) = (true, false, false);
+    }
+
+    pub fn counts(&self) -> bool {
+        self.counts
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        !self.counts || self.is_replacement && !self.has_regained_all
+    }
 }
 
 pub(super) struct CatchUp {
@@ -35,6 +55,10 @@ pub(super) struct CatchUp {
     heard: BTreeSet<HostId>,
     /// The peers that had nothing which this host lacks, and whether each counted then.
     compared: BTreeMap<HostId, bool>,
+    /// The same peers, and whether each was in doubt.
+    witnesses: Heard,
+    /// The stations that had nothing to pass on.
+    stations: BTreeSet<StationId>,
     ask_at: Instant,
 }
 
@@ -45,10 +69,15 @@ impl CatchUp {
             own: DiskId(rand::random()),
             is_replacement: false,
             counts: false,
+            has_regained_all: false,
             first_of_peers: BTreeMap::new(),
         });
+        let mut witnesses = Heard::default();
+        witnesses.add(id, true);
         Self {
             id,
+            witnesses,
+            stations: BTreeSet::new(),
             disks,
             is_stored,
             heard: BTreeSet::new(),
@@ -62,8 +91,16 @@ impl CatchUp {
         self.disks.counts |= !self.disks.is_replacement;
     }
 
+    pub fn disks(&self) -> &DiskIds {
+        &self.disks
+    }
+
     pub fn counts(&self) -> bool {
         self.disks.counts
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.disks.is_in_doubt()
     }
 
     pub fn disk(&self) -> DiskId {
@@ -78,30 +115,50 @@ impl CatchUp {
     /// `has_all` says whether this host has every version that the peer has.
     pub fn on_answer(&mut self, peer: HostId, answer: &Standing, has_all: bool) {
         if answer.first_disk != self.disks.own && !self.disks.is_replacement {
-            (self.disks.is_replacement, self.disks.counts, self.is_stored) = (true, false, false);
+            self.disks.lose_configuration();
+            self.is_stored = false;
         }
         self.heard.insert(peer);
         if has_all {
             *self.compared.entry(peer).or_default() |= answer.counts;
+            self.witnesses.add(peer, answer.is_in_doubt);
         }
     }
 
-    pub fn decide(&mut self, neighbours: &[HostId], quorum: &Quorum) {
+    pub fn on_nothing_to_pass_on(&mut self, station: StationId) {
+        self.stations.insert(station);
+    }
+
+    pub fn has_heard(&self, station: StationId) -> bool {
+        self.stations.contains(&station)
+    }
+
+    pub fn decide(&mut self, neighbours: &[HostId], quorum: &Quorum, file: &ClusterFile) {
         // The other neighbours may never have started. Any that has known another disk takes this back when it answers.
         let is_first_start =
             !self.disks.is_replacement && neighbours.iter().any(|it| self.heard.contains(it));
         if !self.counts() && (is_first_start || quorum.has_caught_up(self.id, &self.compared)) {
             (self.disks.counts, self.is_stored) = (true, false);
         }
+        let has_heard_everybody = || {
+            file.stations().all(|it| self.has_heard(it))
+                && quorum.needs_no_other_host(&self.witnesses, &file.revoked.hosts)
+        };
+        if self.counts()
+            && self.is_in_doubt()
+            && (quorum.needs_nobody_else(&self.witnesses) || has_heard_everybody())
+        {
+            (self.disks.has_regained_all, self.is_stored) = (true, false);
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        (!self.counts()).then_some(self.ask_at)
+        self.is_in_doubt().then_some(self.ask_at)
     }
 
     pub fn next_to_ask(&mut self, hosts: Vec<HostId>, now: Instant) -> Vec<HostId> {
         self.ask_at = now + ASK_EVERY;
-        let left = hosts.into_iter().filter(|it| *it != self.id && self.compared.get(it) != Some(&true));
+        let left = hosts.into_iter().filter(|it| *it != self.id && !self.witnesses.is_sure_of(*it));
         left.choose_multiple(&mut rand::rng(), ASKED_AT_ONCE)
     }
 

@@ -48,6 +48,7 @@ pub(crate) struct Configurator {
     is_shut_out: AtomicBool,
     /// Towards a majority. See [`catch_up`].
     counts: AtomicBool,
+    is_in_doubt: AtomicBool,
     mailbox: Mailbox,
 }
 
@@ -72,6 +73,7 @@ impl Configurator {
             is_starting: true.into(),
             is_shut_out: false.into(),
             counts: false.into(),
+            is_in_doubt: true.into(),
             mailbox,
         })
     }
@@ -303,20 +305,22 @@ impl Configurator {
         }
     }
 
-    fn set_counts(&self, counts: bool) {
-        self.counts.store(counts, Ordering::SeqCst);
+    fn set_standing(&self, disks: &DiskIds) {
+        self.is_in_doubt.store(disks.is_in_doubt(), Ordering::SeqCst);
+        self.counts.store(disks.counts(), Ordering::SeqCst);
     }
 
     fn quorum(&self) -> Quorum {
         self.cluster().configuration.quorum_given(self.notices.lock().confirmed)
     }
 
-    fn standing(&self, first_disk: DiskId, counts: bool) -> Standing {
+    fn standing(&self, first_disk: DiskId, counts: bool, is_in_doubt: bool) -> Standing {
         let (stored, configuration) = (self.stored.lock(), self.cluster().configuration);
         let (authority, notices) = (configuration.file.authority.fingerprint(), self.notices.lock().clone());
         Standing {
             first_disk,
             counts,
+            is_in_doubt,
             stamp: configuration.stamp,
             reserved_layout: stored.reservation(authority),
             confirmed_layout: notices.confirmed,
@@ -422,6 +426,7 @@ impl Configurator {
         HostInfo {
             // These are read first, so that the stamp is no older.
             is_catching_up: self.config.process().cell.is_first() && !self.counts.load(Ordering::SeqCst),
+            is_in_doubt: self.config.process().cell.is_first() && self.is_in_doubt.load(Ordering::SeqCst),
             confirmed_layout: self.notices.lock().confirmed,
             stamp: self.cluster().configuration.stamp,
             build: env!("CARGO_PKG_VERSION").into(),

@@ -48,6 +48,14 @@ impl Stored {
 
     /// The cluster file, brought up to date with what was learnt before the restart.
     pub fn recall(&self, file: Configuration) -> Configuration {
+        if self.has_lost_configuration(&file)
+            && let Some(mut disks) = self.disk_ids()
+        {
+            disks.lose_configuration();
+            if let Err(error) = self.save_disk_ids(&disks) {
+                tracing::warn!(%error, "cannot record that the stored configuration is lost");
+            }
+        }
         let recalled = self
             .directories
             .iter()
@@ -59,6 +67,13 @@ impl Stored {
             );
         }
         recalled
+    }
+
+    /// Damage to every copy has cost as much as an empty disk.
+    fn has_lost_configuration(&self, file: &Configuration) -> bool {
+        let paths = self.directories.iter().map(|it| it.path.join(CONFIGURATION));
+        let (intact, damaged): (Vec<_>, Vec<_>) = paths.partition(|it| file.try_recall_from(it).is_ok());
+        !damaged.is_empty() && !intact.iter().any(|it| it.exists())
     }
 
     /// Fails unless both directories have it. One that fails does not keep it from the other.

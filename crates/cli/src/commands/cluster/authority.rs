@@ -177,7 +177,7 @@ fn retire(
 
 /// What a station passes on may list more stations, which may have confirmed a later change.
 fn require_every_station(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
-    while operator.is_bare_majority(hosts) {
+    while operator.may_lack_a_change(hosts) {
         let asked = operator.cluster().file.book.stations.clone();
         require_stations(operator, hosts)?;
         operator.collect_from(hosts);

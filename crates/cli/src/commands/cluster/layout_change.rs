@@ -123,6 +123,13 @@ impl Checked {
 pub fn require_stations(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
     let silent = operator.stations_missing_beside(hosts);
     ensure!(
+        silent.is_empty() || operator.is_bare_majority(hosts),
+        "nothing was changed, because only a bare majority of the hosts that answer have kept their disks, and these \
+         stations may have had a confirmed change that those lack: {}. Start any that is silent, or revoke one that is \
+         gone for good. For one that has been emptied or revoked, one more host must answer",
+        list(&silent)
+    );
+    ensure!(
         silent.is_empty(),
         "nothing was changed, because only a bare majority of the hosts answers, and these stations may have had a \
          confirmed change that those lack: {}. Start any that is silent. For one that has been emptied or revoked, one \

@@ -102,7 +102,7 @@ impl Gossip {
             configurator.finish_starting();
             catch_up.count_at_once();
         }
-        configurator.set_counts(catch_up.counts());
+        configurator.set_standing(catch_up.disks());
         Self {
             catch_up,
             admission: Admission::new(neighbours.clone(), now),
@@ -259,7 +259,12 @@ impl Gossip {
                 let _ = endpoint.send(from, LANE, Message::Proof(self.contact.answer(&asked)).encode());
             }
             (Message::Disk(disk), _) if let Peer::Host(host) = from => self.on_disk(host, disk),
-            (Message::Standing(answer), _) if let Peer::Host(host) = from => self.on_standing(host, *answer),
+            (Message::Standing(answer), _) if let Peer::Host(host) = from => {
+                self.on_standing(host, *answer, endpoint)
+            }
+            (Message::NothingToPassOn, _) if let Peer::Station(station) = from => {
+                self.on_nothing_to_pass_on(station, endpoint)
+            }
             (Message::Proof(proof), _) if let Peer::Host(host) = from => {
                 self.contact.on_proof(host, proof, Instant::now())
             }
@@ -495,6 +500,9 @@ impl Gossip {
             | Peer::Station(_) => self.stamp().is_versioned(),
             Peer::Operator(_) => false,
         };
+        if let Peer::Station(station) = peer {
+            self.tell_doubt(station, endpoint);
+        }
         if is_concerned && endpoint.is_connected(peer) {
             let _ = endpoint.send(peer, LANE, Message::Have(self.stamp()).encode());
         }
