@@ -246,6 +246,10 @@ impl Attempts {
                 self.heard.running = Some(status);
                 // A request that was accepted may itself be the one that runs.
                 let is_unexplained = request.overlap < Overlap::Open || status < REJECTED_FROM;
+                // A plain refusal may hold the same words. They alone never show that another request exists.
+                let is_only_words =
+                    status >= REJECTED_FROM && !matches!(status, 409 | 423) && retry_after.is_none();
+                let is_unexplained = is_unexplained && !(is_only_words && request.overlap == Overlap::None);
                 let is_news = is_unexplained && self.heard.unexplained.replace(status) != Some(status);
                 (is_news, retry_after)
             }
@@ -418,7 +422,7 @@ impl Attempts {
     pub fn stuck(&self, now: Time) -> Option<StuckCall> {
         let age = self.began?.age(now);
         let (effect, status, retry_in) = (self.effect, self.status, self.not_before.since(now));
-        (age >= STUCK_AFTER).then_some(StuckCall { effect, age, status, retry_in })
+        (age >= STUCK_AFTER).then_some(StuckCall { effect, age, status, retry_in, error: None })
     }
 }
 

@@ -71,9 +71,13 @@ impl Calls {
         OpenCalls { last: self.last, count: self.open.len(), bytes }
     }
 
-    /// Those of the open calls that have one.
-    pub fn outcomes(&self) -> impl Iterator<Item = (Seq, &CallOutcome)> {
-        self.open.iter().filter_map(|(&call, it)| Some((call, it.outcome.as_ref()?)))
+    /// The calls that are unknown, or would be after a restore.
+    pub fn without_known_outcome(&self) -> Vec<Seq> {
+        self.open
+            .iter()
+            .filter(|(_, it)| it.outcome.is_none() || it.is_unknown())
+            .map(|(&call, _)| call)
+            .collect()
     }
 
     pub(crate) fn get(&self, call: Seq) -> Option<&OpenCall> {
