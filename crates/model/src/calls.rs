@@ -25,6 +25,8 @@ pub enum Flaw {
     /// A host lets go of its claim while its request is still connecting.
     ReleasesWhileRunning,
     TrustsLogAfterLoss,
+    /// After a loss, only a call with no outcome at all is unknown.
+    TrustsUnsentAfterLoss,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -89,8 +91,8 @@ pub enum Step {
     GiveUpAsking,
     Restart(usize),
     Move,
-    /// With so many entries.
-    Recover(usize),
+    /// With so many entries, and perhaps one more that was never committed, which says that the call was not sent.
+    Recover(usize, bool),
 }
 
 impl World {
@@ -163,11 +165,18 @@ impl CallsModel {
             }
             Step::Restart(by) => require(by <= term).map(|()| world.senders[by] = Sender::Forgotten)?,
             Step::Move => world.next_term()?,
-            Step::Recover(entries) => {
+            Step::Recover(entries, has_dead_end) => {
                 require(entries <= world.log.len())?;
                 world.next_term()?;
                 world.log.truncate(entries);
-                if entries < world.noted {
+                let is_loss = entries < world.noted;
+                if has_dead_end {
+                    require(world.claim().is_none() && world.outcome().is_none())?;
+                    if !is_loss || self.has(Flaw::TrustsUnsentAfterLoss) {
+                        world.log.push(Entry::Ended(Outcome::NotSent));
+                    }
+                }
+                if is_loss {
                     spend(&mut world.losses_left)?;
                     if !self.has(Flaw::TrustsLogAfterLoss) {
                         world.log.push(Entry::Ended(Outcome::Unknown));
@@ -219,7 +228,8 @@ impl Model for CallsModel {
         ] {
             steps.extend((0..=world.term).map(step));
         }
-        steps.extend((0..=world.log.len()).map(Step::Recover));
+        steps
+            .extend((0..=world.log.len()).flat_map(|it| [Step::Recover(it, false), Step::Recover(it, true)]));
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {

@@ -17,6 +17,7 @@ fn every_rule_of_at_most_once_is_needed() {
         Flaw::RetriesAfterWriting,
         Flaw::ReleasesWhileRunning,
         Flaw::TrustsLogAfterLoss,
+        Flaw::TrustsUnsentAfterLoss,
     ] {
         let verdict = check(CallsModel { flaw: Some(flaw) }, 1);
         println!("{flaw:?}: {verdict}");

@@ -45,6 +45,14 @@ pub struct Claim {
 }
 
 impl OpenCall {
+    fn end(&mut self, outcome: CallOutcome) {
+        (self.outcome, self.call.body) = (Some(outcome), Bytes::new());
+    }
+
+    fn is_answered(&self) -> bool {
+        matches!(self.outcome, Some(CallOutcome::Answered(_)))
+    }
+
     pub fn is_unknown(&self) -> bool {
         matches!(self.outcome, Some(CallOutcome::Unknown(_)))
     }
@@ -73,11 +81,7 @@ impl Calls {
 
     /// The calls that are unknown, or would be after a restore.
     pub fn without_known_outcome(&self) -> Vec<Seq> {
-        self.open
-            .iter()
-            .filter(|(_, it)| it.outcome.is_none() || it.is_unknown())
-            .map(|(&call, _)| call)
-            .collect()
+        self.open.iter().filter(|(_, it)| !it.is_answered()).map(|(&call, _)| call).collect()
     }
 
     pub(crate) fn get(&self, call: Seq) -> Option<&OpenCall> {
@@ -131,14 +135,15 @@ impl Calls {
     /// The first outcome stands.
     pub(super) fn end(&mut self, CallResult { call, outcome }: &CallResult) {
         if let Some(open) = self.open.get_mut(call).filter(|it| it.outcome.is_none()) {
-            (open.outcome, open.call.body) = (Some(outcome.clone()), Bytes::new());
+            open.end(outcome.clone());
         }
     }
 
-    /// A history that this one lacks may have sent any call, with or without a claim here.
+    /// A history that this one lacks may have sent any call, with or without a claim here. That includes one which is logged
+    /// as not sent, since that entry may never have been committed.
     pub(crate) fn doubt_all(&mut self, why: &str) {
-        for call in Vec::from_iter(self.open.keys().copied()) {
-            self.end(&CallResult { call, outcome: CallOutcome::Unknown(why.into()) });
+        for open in self.open.values_mut().filter(|it| !it.is_answered() && !it.is_unknown()) {
+            open.end(CallOutcome::Unknown(why.into()));
         }
     }
 

@@ -59,7 +59,7 @@ pub(super) struct Confirmation {
     /// The mark up to which an operator was last shown a loss.
     shown_mark: Option<Rank>,
     rivals: Rivals,
-    has_pending_calls: bool,
+    has_open_calls: bool,
     /// The stations could not show that the log has every claim to a call, or an operator has accepted that it may not.
     may_lack_claims: bool,
     /// Nothing more is waited for, as of the last look.
@@ -97,7 +97,7 @@ impl Confirmation {
             highest_mark: None,
             shown_mark: None,
             rivals: Rivals { is_early: true, ..Rivals::default() },
-            has_pending_calls: newest.calls.pending().next().is_some(),
+            has_open_calls: newest.calls.summary().count > 0,
             may_lack_claims: crew.loss_accepted >= crew.reformed,
             is_concluded: false,
         }
@@ -393,7 +393,7 @@ impl Confirmation {
     /// What the ledger must be told of the confirmation.
     pub fn into_notes(self) -> Vec<Note> {
         let lost = self.lost_effects.map(Note::LostEffects);
-        let doubts_calls = self.has_pending_calls && (self.may_lack_claims || self.waiver.is_some());
+        let doubts_calls = self.has_open_calls && (self.may_lack_claims || self.waiver.is_some());
         let lost = lost.into_iter().chain(doubts_calls.then_some(Note::CallsInDoubt));
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
         barred.chain(lost).chain([Note::Vouched(self.reformed)]).collect()

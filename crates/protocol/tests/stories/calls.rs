@@ -2,7 +2,8 @@
 
 use statite_protocol::wire::{PeerBody, Resume, State};
 use statite_protocol::{
-    BaseMetadata, CallOutcome, CallStage, Event, HttpAnswer, Input, MAX_CALL_BODY, RequestEnd, Saving,
+    BaseMetadata, CallOutcome, CallStage, Event, HttpAnswer, Input, MAX_CALL_BODY, OpenCalls, RequestEnd,
+    Saving, Seq,
 };
 
 use crate::finishing::log_saving;
@@ -219,16 +220,18 @@ fn every_open_call_is_unknown_after_an_accepted_loss() {
 }
 
 #[test]
-fn a_restored_session_has_the_outcomes_of_its_save_and_sends_no_call_of_it() {
-    let (mut stage, pid) = calling(&["call orders", "call orders", "call orders"]);
+fn a_restored_session_keeps_the_answers_of_its_save_and_takes_every_other_call_for_unknown() {
+    let (mut stage, pid) = calling(&["call orders", "call orders", "call orders", "call orders 2000"]);
     stage.send_many(pid, "trap", 3);
     stage.await_state(|state| matches!(state, State::Suspended { .. }));
     end(&mut stage, 0, status(201));
+    stage.run(3000);
+    assert!(matches!(stages(&mut stage)[3], CallStage::NotSent(_)));
     let mut saved = BaseMetadata::default();
     saved.ledger = stage.ledger().clone();
-    let restored = saved.into_restored().ledger;
-    let outcomes = restored.calls.outcomes().map(|(_, it)| matches!(it, CallOutcome::Unknown(_)));
-    assert_eq!((Vec::from_iter(outcomes), restored.calls.last().0), (vec![false, true, true], 3));
+    let restored = saved.into_restored().ledger.calls;
+    assert_eq!(restored.summary(), OpenCalls { last: Seq(4), count: 4, bytes: 0 });
+    assert_eq!(restored.without_known_outcome(), [2, 3, 4].map(Seq));
 }
 
 #[test]

@@ -92,9 +92,12 @@ impl CallHistory {
     }
 
     pub fn doubt_all(&mut self) {
+        let is_doubted =
+            |it: &&mut Logged| matches!(it.outcome, None | Some(CallOutcome::NotSent(_))) && !it.is_told;
         self.calls
             .iter_mut()
-            .for_each(|it| _ = it.outcome.get_or_insert(CallOutcome::Unknown(String::new())));
+            .filter(is_doubted)
+            .for_each(|it| it.outcome = Some(CallOutcome::Unknown(String::new())));
     }
 
     pub fn tell(&mut self, CallResult { call, outcome }: &CallResult) -> Checked {
