@@ -17,14 +17,18 @@ use crate::{SEPARATOR, pieces};
 /// Each piece is what one read returns. Where the reads end must not change what the app is told.
 pub fn answer(data: &[u8]) {
     let reads: Vec<_> = pieces(data).filter(|piece| !piece.is_empty()).map(<[u8]>::to_vec).collect();
-    if let (Ok(whole), Ok(in_pieces)) = (call(vec![reads.concat()]), call(reads)) {
-        assert_eq!(whole, in_pieces);
+    for trim in [Trimmed::new, Trimmed::keeping_headers] {
+        if let (Ok(whole), Ok(in_pieces)) = (call(vec![reads.concat()], trim), call(reads.clone(), trim)) {
+            assert_eq!(whole, in_pieces);
+        }
     }
 }
 
-fn call(reads: Vec<Vec<u8>>) -> Result<(u16, Vec<u8>), Error> {
+type Trim = fn(Box<dyn Transport>) -> Trimmed;
+
+fn call(reads: Vec<Vec<u8>>, trim: Trim) -> Result<(u16, Vec<u8>), Error> {
     let config = Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None).build();
-    let agent = Agent::with_parts(config, Service(reads), DefaultResolver::default());
+    let agent = Agent::with_parts(config, Service(reads, trim), DefaultResolver::default());
     let mut response = agent.post("http://127.0.0.1/").send("effect")?;
     Ok((response.status().as_u16(), response.body_mut().read_to_vec()?))
 }
@@ -39,14 +43,14 @@ pub fn answers() -> Vec<Vec<u8>> {
 }
 
 #[derive(Debug)]
-struct Service(Vec<Vec<u8>>);
+struct Service(Vec<Vec<u8>>, Trim);
 
 impl Connector for Service {
     type Out = Trimmed;
 
     fn connect(&self, _: &ConnectionDetails, _: Option<()>) -> Result<Option<Trimmed>, Error> {
         let buffers = LazyBuffers::new(128 << 10, 4 << 10);
-        Ok(Some(Trimmed::new(Box::new(Connection { reads: self.0.clone().into(), buffers }))))
+        Ok(Some(self.1(Box::new(Connection { reads: self.0.clone().into(), buffers }))))
     }
 }
 

@@ -1,8 +1,9 @@
-Open. **H1808: a plain refusal whose text happens to hold words such as "in progress" holds that effect, and all later ones, for five minutes.** Nothing is lost, and the app gets the true answer in the end.
+Fixed. **H1808: a plain refusal whose text happens to hold words such as "in progress" holds that effect, and all later ones, for five minutes.** Nothing is lost, and the app gets the true answer in the end.
 
 - **Trigger.** No fault. A 422 lists `IN_PROGRESS` among a field's allowed values, or a 404 mentions a "cabin flight recorder".
 - **Cause.** `host/src/service/answer.rs` drops everything but letters from the body, and then looks for its phrases anywhere in it.
-- **Fix to try.** Named services are to go by statuses and headers alone. For the manifest's `service` the documented words must still count, so match whole words, and only where an earlier request with that key may be running.
+- **Fix.** A phrase counts only where it begins a word. In a status other than 409 and 423, with no `Retry-After`, it counts only if another request with that key may be running. Named services go by statuses and headers alone.
+- **What that gives up.** A gateway that repeats a first request by itself, before a service that answers the running key with words and a 422, now has that taken for the answer. The manual already required 409 and `Retry-After` there. To count the words whenever the body also says "request" or "key" was considered, but many plain refusals say "Bad Request".
 
 Found in a trial of the product as a new user would use it.
 

@@ -1,7 +1,7 @@
 //! A lab that runs until it is stopped, with gateways through which other programs reach its hosts.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};

@@ -98,6 +98,7 @@ impl Moving {
         assert_eq!(source.image().unwrap().hash(), self.unmoved.image().unwrap().hash());
         let text = |emission| match emission {
             Emission::Output { payload, .. } => Some(String::from_utf8(payload.into()).unwrap()),
+            Emission::Call(_) | Emission::GiveUp(_) => panic!("the app makes no calls"),
             Emission::Effect(effect) => Some(format!("POST {} {:?}", effect.path, effect.body)),
             Emission::Handling(Handling::Ended { ticket, failure: Some(_), .. }) => {
                 Some(format!("{ticket} failed"))

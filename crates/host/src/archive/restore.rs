@@ -26,7 +26,7 @@ pub struct SavedState {
     pub rekeyed_effects: u64,
     /// The entry that even a trusted replay could not run. The state ends before it.
     pub stopped_by: Option<Divergence>,
-    bundle: Bundle,
+    pub bundle: Bundle,
     base_metadata: BaseMetadata,
     first_base: Base,
 }

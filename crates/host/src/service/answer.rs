@@ -97,7 +97,7 @@ fn has_words_for_running(body: &[u8]) -> bool {
         // An escape such as JSON's `\n` ends in a letter.
         let is_after_escape = at >= 2 && body[at - 2] == b'\\';
         !before.is_ascii_alphabetic()
-            || body[at].is_ascii_uppercase() > before.is_ascii_uppercase()
+            || (body[at].is_ascii_uppercase() && before.is_ascii_lowercase())
             || is_after_escape
     };
     let letters = (0..body.len()).filter(|&at| body[at].is_ascii_alphabetic());

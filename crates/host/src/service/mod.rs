@@ -39,6 +39,7 @@ use crate::{bundles, machine};
 
 /// How long an attempt lasts at least, besides the time to connect.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
+const READ_TIME: Duration = Duration::from_secs(2);
 const TOO_MANY_REQUESTS: &str = "this host has too many unanswered requests open";
 
 pub(crate) struct ServiceCallers {
@@ -53,6 +54,8 @@ pub(crate) struct ServiceCallers {
     mailbox: Mailbox,
     /// The directory of named services' secrets.
     secrets: Arc<Path>,
+    /// Reads them, so that a request still ends if their disk hangs. Later sources wait for it to end.
+    reader: Worker,
 }
 
 struct SessionCaller {
@@ -89,6 +92,7 @@ impl ServiceCallers {
             telemetry,
             mailbox,
             secrets: secrets.into(),
+            reader: Worker::new("secrets"),
         }
     }
 
@@ -143,7 +147,7 @@ impl ServiceCallers {
 
     /// Makes one request to a named service, and reports its end. `file` is `None` if this host must not call.
     pub fn request(&self, request: Box<CallRequest>, file: Option<Arc<ClusterFile>>) {
-        let (CallRequest { session, id, number, .. }, until) = (*request, Instant::now() + request.within);
+        let (&CallRequest { session, id, number, .. }, until) = (&*request, Instant::now() + request.within);
         let (mailbox, telemetry) = (self.mailbox.clone(), self.telemetry.clone());
         telemetry.metrics.calls.inc();
         let report = move |end| {
@@ -160,12 +164,20 @@ impl ServiceCallers {
             return report(RequestEnd::Unsent(TOO_MANY_REQUESTS.into()));
         };
         let (bundles, engine, secrets) = (self.bundles.clone(), self.engine, self.secrets.clone());
+        let (name, hash) = (request.call.service.clone(), request.bundle);
+        let look_up = move || -> Result<_, String> {
+            let bundle = find_bundle(&bundles, engine, &hash)?;
+            let service = service_for(&file.services, &name, &bundle.manifest().name, hash)?;
+            Ok((service.clone(), named::read_secret_of(service, &secrets)?))
+        };
+        let (found, finding) = crossbeam_channel::bounded(1);
+        self.reader.run(move || _ = found.send(look_up()));
         let send = move || -> Result<RequestEnd, String> {
-            let bundle = find_bundle(&bundles, engine, &request.bundle)?;
-            let service =
-                service_for(&file.services, &request.call.service, &bundle.manifest().name, request.bundle)?;
+            let found = finding.recv_timeout(READ_TIME.min(request.within));
+            let (service, secret) =
+                found.or(Err("this host's disk is too slow to give the service's secret"))??;
             gate::hang_up_on(permit.hang_up());
-            Ok(named::send(service, &secrets, &request, until))
+            Ok(named::send(&service, secret.as_ref(), &request, until))
         };
         let report_end = report.clone();
         let run = move || report_end(send().unwrap_or_else(RequestEnd::Unsent));

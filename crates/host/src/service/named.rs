@@ -13,7 +13,7 @@ use ureq::tls::Certificate;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, Body};
 
-use super::secret::Secret;
+use super::secret::{Secret, SecretFile};
 use super::{answer, gate, http};
 
 /// For finding the address, and again for connecting.
@@ -22,9 +22,19 @@ const CONNECT_TIME: Duration = Duration::from_secs(10);
 const WITHHELD_HEADERS: [&str; 5] =
     ["authorization", "connection", "set-cookie", "set-cookie2", "transfer-encoding"];
 
+pub(super) fn read_secret_of(service: &Service, directory: &Path) -> Result<Option<SecretFile>, String> {
+    let file = service.secret().map(|name| read_secret(&directory.join(name))).transpose();
+    file.map_err(|error| format!("this host lacks the service's secret: {error}"))
+}
+
 /// Call it on a thread that has made no other request, since that is how the gate tells whether a byte was written.
-pub(super) fn send(service: &Service, secrets: &Path, request: &CallRequest, until: Instant) -> RequestEnd {
-    let secret = match service.secret().map(|name| load_secret(service, &secrets.join(name))).transpose() {
+pub(super) fn send(
+    service: &Service,
+    secret: Option<&SecretFile>,
+    request: &CallRequest,
+    until: Instant,
+) -> RequestEnd {
+    let secret = match secret.map(|file| Secret::new(file, service.header(), service.scheme())).transpose() {
         Ok(secret) => secret,
         Err(why) => return RequestEnd::Unsent(why),
     };
@@ -45,11 +55,6 @@ pub(super) fn send(service: &Service, secrets: &Path, request: &CallRequest, unt
             if gate::awaits_answer() { RequestEnd::Lost(why) } else { RequestEnd::Unsent(why) }
         }
     }
-}
-
-fn load_secret(service: &Service, path: &Path) -> Result<Secret, String> {
-    let file = read_secret(path).map_err(|error| format!("this host lacks the service's secret: {error}"))?;
-    Secret::new(&file, service.header(), service.scheme())
 }
 
 fn agent(service: &Service, until: Instant) -> Agent {

@@ -173,7 +173,7 @@ impl Turn {
     pub fn said(&self) -> Vec<i64> {
         let number = |emission: &Emission| match emission {
             Emission::Output { payload, .. } => payload[..].try_into().ok().map(i64::from_le_bytes),
-            Emission::Effect(_) | Emission::Handling(_) | Emission::Transient(_) | Emission::Job(_) => None,
+            _ => None,
         };
         self.emitted.iter().filter_map(number).collect()
     }

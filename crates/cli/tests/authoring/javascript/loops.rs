@@ -103,6 +103,7 @@ impl Session {
         }
         for emission in emitted {
             match emission {
+                Emission::Call(_) | Emission::GiveUp(_) => panic!("the app makes no calls"),
                 Emission::Output { to, payload } => {
                     let input = str::from_utf8(&payload).unwrap().parse().unwrap();
                     match to {

@@ -24,7 +24,8 @@ fn send_to(port: u16, entry: &str, call: NewCall, within: Duration) -> RequestEn
         toml::from_str(&format!("url = 'http://127.0.0.1:{port}/api'\napps = []\n{entry}")).unwrap();
     let (session, id, number, key) = (SessionId([1; 16]), RequestId(1), Seq(1), "key".into());
     let request = CallRequest { session, id, number, key, bundle: [0; 32], call, within };
-    let sender = thread::spawn(move || send(&service, secrets.path(), &request, Instant::now() + within));
+    let secret = read_secret_of(&service, secrets.path()).unwrap();
+    let sender = thread::spawn(move || send(&service, secret.as_ref(), &request, Instant::now() + within));
     sender.join().unwrap()
 }
 
@@ -92,7 +93,6 @@ fn every_method_is_sent_with_the_operators_headers_in_place_of_the_apps() {
 fn a_request_is_unsent_only_if_no_byte_of_it_has_left() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (port, briefly) = (listener.local_addr().unwrap().port(), Duration::from_secs(2));
-    assert!(matches!(send_to(port, "secret = 'missing'", post(b""), briefly), RequestEnd::Unsent(_)));
     assert!(matches!(send_to(port, "", post(b""), Duration::ZERO), RequestEnd::Unsent(_)));
     assert!(matches!(send_to(port, "", post(b""), briefly), RequestEnd::Lost(_)));
     for method in ["GET", "POST"] {
