@@ -80,11 +80,6 @@ impl Calls {
             .collect()
     }
 
-    /// Those of the open calls that have one.
-    pub fn outcomes(&self) -> impl Iterator<Item = (Seq, &CallOutcome)> {
-        self.open.iter().filter_map(|(&call, it)| Some((call, it.outcome.as_ref()?)))
-    }
-
     pub(crate) fn get(&self, call: Seq) -> Option<&OpenCall> {
         self.open.get(&call)
     }
