@@ -28,7 +28,7 @@ That was taken for a limit of the fault model. But only the *command* must end. 
 | A promise is awaited for ever | Behind a proxy that answers pings, a headset that has gone would hold up the close for good (T1442) |
 | A headset that breaks its promise counts as silent | Its outputs would be kept for only 10 s, although a slow proxy looks the same |
 
-The keeping ends if the terminal is killed. A headset that then returns without its outputs is told `discarded`, and the command has already named it.
+At first the keeping ended if the terminal was killed. It is now in the log ([O1984](o1984-station-restart-drops-kept-outputs.md)).
 Also considered: end the connection with `unavailable`, and take the next `open` for proof. But a client may resume from its last confirmation, and would then download the same outputs for ever.
 
 ## Cost

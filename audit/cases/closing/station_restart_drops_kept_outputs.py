@@ -3,7 +3,7 @@ restarted, and it returns by the other, after the time for which any closed sess
 
 import time
 
-from harness import case, demand, expected_to_fail, need, wait
+from harness import case, demand, need, wait
 from proxys_pongs_end_a_close_early import OUTPUTS, close_during_a_download
 
 
@@ -21,7 +21,6 @@ def return_after(restarted):
 
 
 @case("O1984", seconds=30)
-@expected_to_fail("the outputs were not kept")
 def the_headsets_own():
     return_after("farm/1")
 

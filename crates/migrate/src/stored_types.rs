@@ -70,10 +70,10 @@ fn stored_types_change_only_with_the_version() {
         ("Tombstone", shape::<Tombstone>(&[]), "5c6d9812"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "8ae27e82"),
-        ("Note", shape_of_every_note(), "439b22b3"),
+        ("Note", shape_of_every_note(), "813d286e"),
         ("Crew", shape::<Crew>(&[]), "c7eb526a"),
-        ("BaseMetadata", shape::<BaseMetadata>(&[]), "d49b1a2c"),
-        ("Ledger", shape::<Ledger>(&[]), "6d9210cb"),
+        ("BaseMetadata", shape::<BaseMetadata>(&[]), "9c1b8b2d"),
+        ("Ledger", shape::<Ledger>(&[]), "e31e7c4a"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
         ("Header", shape::<Header>(&[]), "6a93d7f6"),
     ];

@@ -206,3 +206,12 @@ const _: () = {
     );
     assert!(millis(LONGEST_PACING_GAP) < millis(SEARCH_AFTER), "a client must see pacing as steady progress");
 };
+
+/// A proxy that answers pings gets the time to pass on the unconfirmed outputs at 16 kbit/s, up to a limit.
+const PROXY_TIME_PER_BYTE: Duration = Duration::from_micros(500);
+const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
+
+/// For how long a proxy may still be passing on so many bytes.
+pub fn time_to_drain(bytes: usize) -> Duration {
+    PROXY_TIME_PER_BYTE.mul_f64(bytes as f64).min(PROXY_DRAINS_WITHIN)
+}

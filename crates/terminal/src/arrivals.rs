@@ -8,6 +8,7 @@
 use std::time::{Duration, Instant};
 
 use statite_client::Seq;
+use statite_protocol::time_to_drain;
 
 /// Begins each ping. A client may also send pongs that answer none, with any payload.
 const TAG: &[u8] = b"statite";
@@ -15,14 +16,6 @@ const TAG: &[u8] = b"statite";
 const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// A headset repeats its confirmation while a large output is arriving. The largest takes this long at 16 kbit/s.
 const LONGEST_OUTPUT: Duration = Duration::from_secs(33);
-/// A proxy that answers pings gets the time to pass on the unconfirmed outputs at 16 kbit/s, up to a limit.
-const PROXY_TIME_PER_BYTE: Duration = Duration::from_micros(500);
-const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
-
-/// For how long a proxy may still be passing on so many bytes.
-pub(crate) fn time_to_drain(bytes: usize) -> Duration {
-    PROXY_TIME_PER_BYTE.mul_f64(bytes as f64).min(PROXY_DRAINS_WITHIN)
-}
 
 pub(crate) struct Arrivals {
     /// The headset has promised to confirm, so it has not stopped while its outputs may still be on their way.

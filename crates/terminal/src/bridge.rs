@@ -9,11 +9,11 @@ use statite_client::{
     BindError, ClientEvent, ClientSettings, Credential, Driver, Hub, LocalStation, OfferError, OpenError,
     Options, Seq, Start,
 };
-use statite_protocol::{Digest, MAX_PAYLOAD, SessionId};
+use statite_protocol::{Digest, MAX_PAYLOAD, SessionId, time_to_drain};
 use tungstenite::Message;
 
 use crate::Shared;
-use crate::arrivals::{Arrivals, time_to_drain};
+use crate::arrivals::Arrivals;
 use crate::kept_outputs::KeptOutputs;
 use crate::messages::{self, Code, Fault, FromHeadset, Open, Resume, SealText, ToHeadset};
 use crate::opening::{Headset, Opening, check_token};

@@ -1,7 +1,7 @@
 //! The outputs of a closed session that a headset left without confirming.
 //!
 //! A proxy may answer the pings and the Close frame while it still holds them, and its link to the headset may then break.
-//! So the headset's client outlives the connection, and asks the session to stay.
+//! So the headset's client outlives the connection, and asks the session to stay, which that then logs.
 
 use std::time::Instant;
 

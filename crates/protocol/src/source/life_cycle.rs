@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::collectors::Collectors;
 use super::confirmation::Confirmation;
 use super::finishing::{Activity, Finish};
+use super::kept_outputs::KeptOutputs;
 use super::rivals::Rivals;
 use crate::context::Context;
 use crate::ledger::EVERY_RECOVERY;
@@ -37,6 +38,7 @@ pub(super) struct LifeCycle {
     saving: Saving,
     /// Set once the close is committed.
     collectors: Option<Collectors>,
+    kept: KeptOutputs,
     /// The clients that this pipeline has barred, whether or not that is committed yet.
     barred: BTreeSet<ClientId>,
     /// `None` if the site has no station.
@@ -78,6 +80,7 @@ impl LifeCycle {
             upgrades: ledger.upgrades.attempts,
             saving: ledger.saving,
             collectors: None,
+            kept: KeptOutputs::of(ledger),
             barred: BTreeSet::new(),
             recorded: None,
             is_ready_to_close: false,
@@ -388,6 +391,18 @@ impl LifeCycle {
             collectors.restart_waits(now);
         }
         collectors.are_done(now, &committed.clients, local_clients)
+    }
+
+    /// Call it before [`wind_down`](Self::wind_down), so that the log has what is kept by the time that it has the close.
+    pub fn keep_outputs(
+        &mut self,
+        ctx: &mut Context,
+        committed: &Ledger,
+        local_clients: &LocalClients,
+        can_serve: bool,
+    ) {
+        self.kept.begin(committed, local_clients, &mut self.notes);
+        self.kept.count_down(ctx, committed, can_serve, &mut self.notes);
     }
 
     /// The clients that a close waits for.

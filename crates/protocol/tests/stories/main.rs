@@ -24,6 +24,7 @@ mod finishing;
 mod forgotten_closes;
 mod former_crews;
 mod jobs;
+mod kept_outputs;
 mod late_reports;
 mod lease;
 mod limping;

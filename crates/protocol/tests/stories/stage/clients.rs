@@ -38,7 +38,7 @@ pub struct Process {
     pub congested: bool,
     /// Whether a source has ever answered it.
     pub admitted: bool,
-    client: Client,
+    pub client: Client,
 }
 
 impl Process {
