@@ -25,6 +25,7 @@ mod finishing;
 mod forgotten_closes;
 mod former_crews;
 mod jobs;
+mod kept_outputs;
 mod keyed_calls;
 mod last_turn;
 mod late_reports;
