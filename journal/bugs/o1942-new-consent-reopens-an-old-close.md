@@ -1,4 +1,4 @@
-Partly fixed. **O1942: `resume --accept-loss` can reopen for good a session that `bf8c219` or an earlier release closed.** A close is meant to be final. [O915's fix](o915-upgrade-ends-a-reopened-session.md) caused this, and its author found it by reading.
+Fixed. **O1942: `resume --accept-loss` could reopen for good a session that `bf8c219` or an earlier release closed.** A close is meant to be final. [O915's fix](o915-upgrade-ends-a-reopened-session.md) caused this, and its author found it by reading.
 
 ## Trigger
 Backups from before the close are recovered at a site without stations, as happens in the upgrade. An operator accepts their loss. Every host with a tombstone is away until then.
@@ -11,23 +11,20 @@ No data is lost, but clients that were told `closed` and clients that are served
 A crew remembers only the latest recovery whose loss was accepted, and a reopened session may need that flag again after the upgrade. So any consent had to count for every recovery from before stations.
 
 ## Fix
-This release draws the term of a recovery without stations from beyond 2⁴⁷, and only a recovery below that can have reopened a session. An earlier release would need 32,768 recoveries of one session to get there.
-Stations' generations are set apart in the same way.
+A crew now also remembers what `loss_accepted` was when it was read from an earlier release's record (`earlier_loss_accepted`). Only that consent can give up a close.
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
-| A field in the crew for the earlier consent | Crews are in log entries, which are not converted |
-| A field in the metadata, set by the conversion | It must follow the session to each new member, by a note and the ledger, and back into the metadata for hosts that have no ledger yet. Wherever it was missing, a tombstone would end a session that is serving. It was not built |
+| Draw this release's recoveries from beyond 2⁴⁷, and count only those below | The first fix. It missed backups that the earlier release had started and not resumed. The field makes it needless, so it is gone |
+| A field in the crew | Chosen. It was first rejected since entries are not converted. But each entry begins with its version, so one function can read both forms (`earlier_crew.rs`), and the crew is already carried to every member, census and tombstone |
+| A field in the metadata, set by the conversion | It must follow the session to each new member, by a note and the ledger. Wherever it was missing, a tombstone would end a session that is serving |
+| Merge the old recovery's gap with the new one when the loss is accepted | The list of gaps must stay exact, and that recovery's own entries are in the log |
 | Recover nothing before there are stations | `add-stations --disks-are-current` needs the recovered crew to seed its mark |
 
-## What is left
-The backups were first started under an earlier release, and were not resumed under `bf8c219`.
-
-- If the consent is given under this release, the second option above would tell the histories apart.
-- If it was given under `193c9407` or `3b93b6a9`, the crew is the same as that of a reopened session which needed the flag again. Their conversion dropped the list of consents that `bf8c219` kept.
-
-The remedy is to close the session again.
+## What no rule can tell
+Suppose that the consent was given under `193c9407` or `3b93b6a9`, to backups that `bf8c219` had only started. The crew that those releases stored is then the same as that of a session which `bf8c219` reopened, and which needed the flag again.
+Their conversion dropped the list of consents that `bf8c219` kept. Ending both would be O915 again, and cannot be undone, so both go on. The remedy is to close the session again.
 
 ## Test
-`backups_that_are_recovered_before_there_are_stations_cannot_give_up_a_converted_close`, and the flaw `NewRecoveryLooksOld` of the model `converted_closes`. It has not been shown on real processes.
-`it_stands_against_backups_that_the_earlier_release_had_only_started`, in the model and in `node/tests/doubted_closes.rs`, is expected to fail.
+`it_stands_against_backups_that_the_earlier_release_had_only_started` was expected to fail, and passes. The model `converted_closes` has the flaws `LaterConsentCounts` and `EarlierConsentIsForgotten`.
+`audit/cases/run O915` shows that a true reopening still stands, on directories that `bf8c219` wrote. The bug itself was not shown on real processes.

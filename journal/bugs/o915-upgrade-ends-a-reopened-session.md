@@ -36,7 +36,7 @@ One census for each converted close, 16 at a time. While two hosts in reach are 
 These are by reading.
 - A reopened crew that is out of the tombstone's reach when that is settled is not found, as in any census.
 - If most of the closed crew stopped before deleting their logs, they recover the closed session for its clients, and tell the stations.
-- The last row of the table has a price, which is [O1942](o1942-new-consent-reopens-an-old-close.md).
+- The last row of the table had a price, which was [O1942](o1942-new-consent-reopens-an-old-close.md).
 
 No close by `193c9407` or later is doubted: their tombstones, logged or forced, name the site.
 

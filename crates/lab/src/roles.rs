@@ -29,6 +29,7 @@ impl Roles {
             hosts_ahead: Default::default(),
             confirmed: Term(0),
             loss_accepted: Term(0),
+            earlier_loss_accepted: Term(0),
             stopped_at: Default::default(),
         });
     }

@@ -1,7 +1,8 @@
 //! Whether a close ends the right sessions after an upgrade from a release that let an operator give it up.
 //!
 //! The session is closed from the start, and the host with its tombstone is away until after the upgrade. Three other hosts
-//! have backups. A crew from those lists its recoveries, and remembers only the latest whose loss was accepted.
+//! have backups. A crew from those lists its recoveries, and remembers the latest whose loss was accepted, and the latest
+//! that had been at the upgrade.
 
 use stateright::{Model, Property};
 
@@ -18,16 +19,14 @@ const HOSTS_WITH_THE_CREW: usize = 2;
 pub enum Flaw {
     ToldInDoubt,
     SettledWithTwoSilent,
-    /// Only a consent that no later one has replaced counts.
-    LaterConsentCoversNothing,
-    /// A recovery between the upgrade and the first stations has a term like the earlier release's.
-    NewRecoveryLooksOld,
+    /// A later consent replaces the earlier release's.
+    EarlierConsentIsForgotten,
+    /// Any consent counts for the earlier release's recovery.
+    LaterConsentCounts,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct ConvertedClosesModel {
-    /// The earlier release may recover the backups and leave them without an operator's consent.
-    pub may_upgrade_unresumed: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -53,6 +52,7 @@ pub struct World {
     /// By stage.
     has_recovered: [bool; 3],
     loss_accepted: Option<Stage>,
+    earlier_loss_accepted: Option<Stage>,
     tombstone: Tombstone,
     has_answered: [bool; 3],
 
@@ -78,14 +78,14 @@ impl ConvertedClosesModel {
     }
 
     fn crew_has_given_up_close(&self, world: &World) -> bool {
-        let is_accepted = |stage: Stage| {
-            let covers = |accepted: Stage| {
-                accepted == stage || (accepted > stage && !self.has(Flaw::LaterConsentCoversNothing))
-            };
-            world.has_recovered[stage as usize] && world.loss_accepted.is_some_and(covers)
+        let consent = match self.flaw {
+            Some(Flaw::EarlierConsentIsForgotten) => {
+                world.loss_accepted.filter(|&it| it == Stage::EarlierRelease)
+            }
+            Some(Flaw::LaterConsentCounts) => world.loss_accepted,
+            _ => world.earlier_loss_accepted,
         };
-        is_accepted(Stage::EarlierRelease)
-            || (self.has(Flaw::NewRecoveryLooksOld) && is_accepted(Stage::Upgraded))
+        world.has_recovered[Stage::EarlierRelease as usize] && consent.is_some()
     }
 
     fn take(&self, world: &mut World, step: Step) -> Option<()> {
@@ -99,8 +99,7 @@ impl ConvertedClosesModel {
             }
             Step::Upgrade => {
                 require(world.stage == Stage::EarlierRelease)?;
-                let is_unresumed = world.has_recovered[Stage::EarlierRelease as usize] && !world.is_reopened;
-                require(!is_unresumed || self.may_upgrade_unresumed)?;
+                world.earlier_loss_accepted = world.loss_accepted;
                 world.stage = Stage::Upgraded;
             }
             Step::AddStations => {
@@ -156,6 +155,9 @@ impl Model for ConvertedClosesModel {
             }),
             Property::<Self>::sometimes("a close is told beside backups that were resumed", |_, it| {
                 it.has_told_close && it.loss_accepted.is_some()
+            }),
+            Property::<Self>::sometimes("a close is told beside backups that were only started", |_, it| {
+                it.has_told_close && it.loss_accepted.is_some() && it.has_recovered[0]
             }),
             Property::<Self>::sometimes("a reopening stands after a second consent", |_, it| {
                 it.tombstone == Tombstone::GivenUp && it.loss_accepted == Some(Stage::WithStations)

@@ -72,6 +72,9 @@ pub struct Crew {
     pub loss_accepted: Term,
     /// When the session was last known to be served before its latest recovery. It may have moved on from then.
     pub stopped_at: SkyTime,
+    /// What `loss_accepted` was when this crew was read from an earlier release's record. Only such a consent can have
+    /// reopened a closed session.
+    pub earlier_loss_accepted: Term,
 }
 
 impl Crew {
@@ -88,6 +91,7 @@ impl Crew {
             confirmed: Term(0),
             loss_accepted: Term(0),
             stopped_at: SkyTime::ZERO,
+            earlier_loss_accepted: Term(0),
         }
     }
 

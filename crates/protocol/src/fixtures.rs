@@ -68,7 +68,8 @@ pub fn converted_close() -> wire::Tombstone {
 
 /// The crew with which an operator reopened that session from backups, under the same release.
 pub fn reopened_crew() -> Crew {
-    Crew { confirmed: Term(9), voters: members(&[3, 4, 5]), ..recovered_crew(at(1, 5), 9) }.accepting_loss()
+    let crew = Crew { confirmed: Term(9), voters: members(&[3, 4, 5]), ..recovered_crew(at(1, 5), 9) };
+    Crew { earlier_loss_accepted: Term(9), ..crew.accepting_loss() }
 }
 
 /// Host 3 is replacing host 2.

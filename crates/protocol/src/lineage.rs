@@ -156,10 +156,9 @@ impl Crew {
             && !other.has_recovery(self.confirmed)
     }
 
-    /// Whether an operator reopened the session after this close, under a release that allowed it. The recovery's term
-    /// shows whose it was. A later consent takes the place of that one, and covers it.
+    /// Whether an operator reopened the session after this close, under a release that allowed it. Those had no stations.
     pub(crate) fn has_given_up_close(&self, tombstone: &Tombstone) -> bool {
-        let is_accepted = |term| term < Term::FIRST_WITHOUT_STATIONS && term <= self.loss_accepted;
+        let is_accepted = |term| term < Term::FIRST_GENERATION && term <= self.earlier_loss_accepted;
         tombstone.is_in_doubt()
             && self.has_recovery(tombstone.crew.loss_accepted)
             && self.recoveries().any(|(_, term)| is_accepted(term) && !tombstone.crew.has_recovery(term))
@@ -427,7 +426,8 @@ mod tests {
         let (mut crew, generation) = (reopened_crew(), Term::FIRST_GENERATION + 5);
         assert!(!is_stopped(&crew, converted_close()));
         assert!(is_stopped(&crew, Tombstone { is_settled: true, ..converted_close() }));
-        assert!(is_stopped(&fork(generation.0).accepting_loss(), converted_close()));
+        let with_stations = Crew { earlier_loss_accepted: generation, ..fork(generation.0).accepting_loss() };
+        assert!(is_stopped(&with_stations, converted_close()));
         let of_a_later_fork = Tombstone { crew: fork(90).accepting_loss(), ..converted_close() };
         assert!(
             crew.has_lost_close(&Evidence { ended: Some(of_a_later_fork), ..evidence(&fork(90), at(90, 6)) })

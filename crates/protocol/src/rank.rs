@@ -21,10 +21,6 @@ impl Term {
     /// Stations grant no earlier generation, so theirs outrank every recovery that was confirmed without them.
     pub const FIRST_GENERATION: Self = Self(1 << 48);
 
-    /// A recovery without stations goes beyond this term. Those of earlier releases did not, and only they can have reopened
-    /// a closed session.
-    pub(crate) const FIRST_WITHOUT_STATIONS: Self = Self(1 << 47);
-
     /// Where a recovery at this time draws its generation from. If every host and station has forgotten an earlier
     /// recovery, only the time can put this one above it. A draw is worth 18 minutes, and half of the terms that JSON
     /// can hold are left to a clock that is wildly wrong.

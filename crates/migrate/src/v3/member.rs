@@ -110,6 +110,7 @@ impl From<Crew> for now::Crew {
             confirmed: now::Term(crew.confirmed),
             loss_accepted: now::Term(crew.loss_accepted),
             stopped_at: crew.stopped_at,
+            earlier_loss_accepted: now::Term(crew.loss_accepted),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use statite_protocol::{Crew, SessionSpec, SiteName};
+use statite_protocol::{EarlierCrew, SessionSpec, SiteName};
 
 use super::{PastRejections, at_end, trailing};
 use crate::convert::take;
@@ -15,7 +15,7 @@ use crate::v3::{ClientId, HostId, MemberId, Owner, Position, Seq, SessionId, Sto
 pub struct ReplicaMetadata {
     spec: SessionSpec,
     member: MemberId,
-    newest_crew: Crew,
+    newest_crew: EarlierCrew,
     committed_crew: Position,
     tombstone: Option<Tombstone>,
     versions: Versions,
@@ -58,7 +58,7 @@ struct Heard {
 
 #[derive(Serialize, Deserialize)]
 pub struct Tombstone {
-    crew: Crew,
+    crew: EarlierCrew,
     ending: Option<CloseRecord>,
     progress: Option<Progress>,
     owner: Option<Owner>,

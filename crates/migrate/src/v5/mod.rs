@@ -1,7 +1,7 @@
 //! The stored types of version 5, but for those of entries. Version 4 is the same, without a few variants and trailing parts.
 //!
 //! They are read and written [as version 3's are](crate::v3), and use its types where those had not changed. The types of
-//! entries only ever gain last variants, so today's stand for them.
+//! turns and notes only ever gain last variants, so today's stand for them. The protocol reads crews' entries itself.
 
 mod header;
 mod ledger;

@@ -167,11 +167,14 @@ fn check_entries(version: u32) {
     let entries = start(disk_with(&files(version, HOST)), HOST).entries;
     for Entry { kind, data, .. } in entries.values().filter(|it| !it.data.is_empty()) {
         assert_eq!(u32::from(data[0]), version);
-        let again = match kind {
-            EntryKind::Turns => wire::encode(&wire::decode::<Recording>(data).unwrap()),
-            EntryKind::Crew => wire::encode(&wire::decode::<Crew>(data).unwrap()),
+        let (again, added) = match kind {
+            EntryKind::Turns => (wire::encode(&wire::decode::<Recording>(data).unwrap()), wire::encode(&())),
+            EntryKind::Crew => {
+                let crew = Crew::decode(data).unwrap();
+                (wire::encode(&crew), wire::encode(&crew.loss_accepted))
+            }
         };
-        assert_eq!((again[0], &again[1..]), (6, &data[1..]));
+        assert_eq!(again, [&[6], &data[1..], &added[1..]].concat());
     }
 }
 

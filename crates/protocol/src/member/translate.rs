@@ -44,7 +44,7 @@ pub(super) fn entry_from_raft(entry: &pb::Entry) -> Entry {
 
 /// An entry holds the whole new crew, not a difference, so that it can be read on its own.
 pub(super) fn crew_in(entry: &Entry) -> Option<Crew> {
-    let crew: Crew = (entry.kind == EntryKind::Crew).then(|| wire::decode(&entry.data).ok())??;
+    let crew = (entry.kind == EntryKind::Crew).then(|| Crew::decode(&entry.data).ok())??;
     (crew.since == entry.position && crew.is_well_formed()).then_some(crew)
 }
 

@@ -431,7 +431,7 @@ impl Recovery {
             .stations
             .at(self.site)
             .next()
-            .map_or(Term::FIRST_WITHOUT_STATIONS, |_| Term::least_generation_at(ctx.host.sky_time));
+            .map_or(Term(0), |_| Term::least_generation_at(ctx.host.sky_time));
         let term = latest_term.max(self.shut_out_by).max(first).jump(ctx.host.random());
         let crew = Crew {
             since: Position { term, index: Index(end.index.0 + 1) },

@@ -1,7 +1,7 @@
 //! O915: closes that an earlier release may have let an operator give up.
 
 use super::*;
-use crate::fixtures::{converted_close, evidence, reopened_crew};
+use crate::fixtures::{converted_close, evidence, recovered_crew, reopened_crew};
 use crate::wire::{
     CensusAnswer, ClientMessage, FromStation, HostRequest, Poll, Remains, ToStation, Tombstone,
 };
@@ -85,7 +85,8 @@ fn it_gives_way_to_a_crew_that_reopened_the_session_even_outside_its_own() {
 
 #[test]
 fn it_stands_against_a_crew_from_backups_that_no_operator_has_resumed() {
-    let crew = Crew { loss_accepted: crate::Term(0), ..reopened_crew() };
+    let crew =
+        Crew { loss_accepted: crate::Term(0), earlier_loss_accepted: crate::Term(0), ..reopened_crew() };
     let stored = Alone::with_tombstone(&converted_close())
         .take_census(&[1, 2, 3, 4].map(|it| (it, Some(crew.clone()))));
     assert_eq!(stored, Some(Tombstone { is_settled: true, ..converted_close() }));
@@ -111,12 +112,11 @@ fn a_converted_forced_close_is_not_told_while_other_voters_have_the_session() {
     }
 }
 
-/// O1942, which is open.
+/// O1942.
 #[test]
-#[should_panic(expected = "a new consent gave the close up")]
 fn it_stands_against_backups_that_the_earlier_release_had_only_started() {
     let (term, end) = (crate::Term::FIRST_GENERATION + 5, at(9, 6));
-    let started = Crew { confirmed: crate::Term(0), loss_accepted: crate::Term(0), ..reopened_crew() };
+    let started = Crew { voters: reopened_crew().voters, ..recovered_crew(at(1, 5), 9) };
     let (since, gaps) = (at(term.0, 7), started.gaps_after_recovery(end, term));
     let resumed = Crew { since, gaps, reformed: term, confirmed: term, ..started }.accepting_loss();
     let answers = [1, 2, 3, 4].map(|it| (it, Some(resumed.clone())));
