@@ -1,4 +1,4 @@
-Open. **K1892: the simulator's oracle goes on giving broadcasts to a client that has been removed, and so can report a breach of safety where there is none.**
+Fixed. **K1892: the simulator's oracle went on giving broadcasts to a client that has been removed, and so could report a breach of safety where there is none.**
 
 Found by the lead, in 2 of [50,000 fresh seeds](../simulator-excuses.md#version-6).
 
@@ -7,10 +7,14 @@ Found by the lead, in 2 of [50,000 fresh seeds](../simulator-excuses.md#version-
 
 - In seed 8420000841 a client joins afresh. Those broadcasts make its stream seem long enough, so `Oracle::emitted` does not read on to the entry in which it joined, and compares output 356 with one of them.
   The seed passed in a build whose oracle did read on.
-- In seed 8420019045 a close is said to owe 30 outputs to a client that had been told 3 s before that it had expired. That is by the trace alone, and was not tried with a corrected oracle.
+- In seed 8420019045 a close is said to owe 30 outputs to a client that had been told 3 s before that it had expired.
 
-## Fix to try
-Add no output to a client between its removal and its next joining.
+## Fix
+The oracle adds no output to a client between its removal and its next joining. That makes it stricter: a host that sent one would now be caught.
+It learns of a removal from `Expired`, `Barred`, or the event that tells the app. A client that falls behind has no note, so in an app that does not follow presence it is still given outputs.
+
+That was only half of the second seed, which then owed 21 outputs. Its client belonged to a restored session's original, and first connected after its retention time had run out. The 21 were from before that, and promise 15 lets them go.
+`check_close` took it for a connected client. It now leaves out one that has been told of its removal, whose truth `judge_reason` checks.
 
 ## Test
-`the_oracle_gives_a_removed_client_no_broadcasts` is expected to fail.
+`the_oracle_gives_a_removed_client_no_broadcasts` runs both seeds.

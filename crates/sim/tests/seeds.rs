@@ -198,9 +198,9 @@ fn a_client_that_expires_as_it_joins_is_not_announced_to_the_app() {
     expect_no_failure(8_420_024_454);
 }
 
-/// Known issue K1892.
+/// K1892.
 #[test]
-#[should_panic(expected = "differs from history's")]
 fn the_oracle_gives_a_removed_client_no_broadcasts() {
     expect_no_failure(8_420_000_841);
+    expect_no_failure(8_420_019_045);
 }

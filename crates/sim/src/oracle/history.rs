@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use statite_protocol::{
     App, BundleHash, ClientId, Closure, Digest, Emission, EndedStream, Entry, EntryKind, Event, Failure,
-    HostId, Index, Note, Policy, Position, Recording, Seq, Trap, Upgrade, wire,
+    HostId, Index, Note, Policy, Position, Presence, Recording, Seq, Trap, Upgrade, wire,
 };
 
 use super::jobs::JobHistory;
@@ -38,6 +38,8 @@ pub struct Streams {
     pub readmitted: Option<EndedStream>,
     /// It had joined the original, and has yet to join this restored session.
     pub is_expected: bool,
+    /// It gets no outputs until it joins again.
+    pub is_removed: bool,
 }
 
 #[derive(Debug)]
@@ -165,7 +167,9 @@ impl History {
                 Emission::Effect(effect) => self.effects.push(index, effect.body),
                 Emission::Output { to, payload } => {
                     let addressed = self.clients.iter_mut().filter(|(id, _)| to.is_none_or(|to| to == **id));
-                    addressed.for_each(|(_, streams)| streams.outputs.push(index, payload.clone()));
+                    for (_, streams) in addressed.filter(|(_, it)| !it.is_removed) {
+                        streams.outputs.push(index, payload.clone());
+                    }
                 }
             }
         }
@@ -279,7 +283,9 @@ impl History {
                 None => _ = self.clients.insert(*client, Streams::default()),
             },
             Event::Presence { client, change } => {
-                self.clients.entry(*client).or_default().live.on_presence(*change)?
+                let streams = self.clients.entry(*client).or_default();
+                streams.is_removed |= matches!(change, Presence::Removed(_));
+                streams.live.on_presence(*change)?
             }
             Event::Input { client, payload } => {
                 self.clients.get_mut(client).map_or(Ok(()), |streams| streams.live.on_input(payload))?;

@@ -62,7 +62,7 @@ impl Streams {
     /// Only a client that the app knows to be removed joins again, and no number that it may have seen is used again.
     pub(super) fn join_again(&mut self, client: ClientId, index: Index) -> Checked {
         let is_removed = matches!(self.live.told.take(), Some(Presence::Removed(_)));
-        self.live.is_logged_as_away = false;
+        (self.is_removed, self.live.is_logged_as_away) = (false, false);
         if std::mem::take(&mut self.is_expected) && !is_removed {
             return Ok(());
         }
@@ -87,6 +87,11 @@ impl History {
     }
 
     pub(super) fn note_presence(&mut self, note: &Note) {
+        if let Note::Expired(client) | Note::Barred(client) = note
+            && let Some(streams) = self.clients.get_mut(client)
+        {
+            streams.is_removed |= streams.live.is_logged_as_away || matches!(note, Note::Barred(_));
+        }
         if let Note::Left(client) | Note::Returned(client) | Note::Claimed(client, _) | Note::Afresh(client) =
             note
             && let Some(streams) = self.clients.get_mut(client)

@@ -74,7 +74,7 @@ pub struct Terminal {
     station: Option<(usize, Duration)>,
     pub has_left: bool,
     /// It has been told that the session goes on without it.
-    is_removed: bool,
+    pub is_removed: bool,
     /// The kind of its inputs, and of the next few if they are different.
     ordinary: u8,
     pub specials: VecDeque<u8>,
