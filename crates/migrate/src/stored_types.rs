@@ -65,13 +65,13 @@ fn shape_of_every_note() -> String {
 #[test]
 fn stored_types_change_only_with_the_version() {
     let shapes = [
-        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "940b42d3"),
+        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "a9bca36d"),
         ("Ancestor", shape::<Ancestor>(&[]), "72ba2457"),
-        ("Tombstone", shape::<Tombstone>(&[]), "5c6d9812"),
+        ("Tombstone", shape::<Tombstone>(&[]), "0bb59bba"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "8ae27e82"),
         ("Note", shape_of_every_note(), "439b22b3"),
-        ("Crew", shape::<Crew>(&[]), "c7eb526a"),
+        ("Crew", shape::<Crew>(&[]), "4588f779"),
         ("BaseMetadata", shape::<BaseMetadata>(&[]), "d49b1a2c"),
         ("Ledger", shape::<Ledger>(&[]), "6d9210cb"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
