@@ -22,6 +22,9 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Repeated calls](repeated-calls.md) | Hosts follow a call across terms, so that the app gets its real answer |
 | [Answers across handovers](answers-across-handovers.md) | The successor fetches the old source's answer, and does not call again |
 | [Answers during a close](answers-during-a-close.md) | The app gets its answers before a close stops its turns |
+| [Calls at most once](calls-at-most-once.md) | A source logs its claim to a call before it sends it, and later sources ask that host |
+| [Services and their secrets](services-and-their-secrets.md) | The address is in the signed cluster file, and the secret in a file on each host |
+| [Long bodies](long-bodies.md) | A request's body is copied once and never logged. Answers are cut at 64 KiB |
 | [An input's outcome](input-outcomes.md) | In JavaScript it is the handler's promise, and nothing is guessed |
 | [Retransmitting to clients](outputs-over-datagrams.md) | The protocol does it over datagrams, because a transport that retransmits could emit after the fence |
 | [Clients that come, go and share a token](clients.md) | One process holds a token at a time, by a claim in the log |

@@ -28,5 +28,5 @@ A missed success is only named. The service has done what was asked, and keeping
 - In one seed a newcomer's joining failed, and so kept the session. Nobody joins any more once a close has begun.
 
 ## Left alone
-- Timers do not run, so an app that answers a 500 by setting a timer to try again does not get to. It is not told that it is closing. A last turn for that would go where `Note::Finishing` is logged.
+- Timers do not run, so an app that answers a 500 by setting a timer to try again does not get to. [A last turn](calls-at-most-once.md#a-close) came later.
 - Once the session is deleted, nothing names its missed successes. A command whose wait had run out has said that effects were unanswered.

@@ -1,5 +1,3 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Services and their secrets
 
 ## The problem
@@ -15,8 +13,8 @@ An app could send no header, so it could log in to no real backend. Had it been 
 | **The entry in the signed cluster file, and the secret in a file on each host** | Chosen. The others were reasoned about, not built. A secret travels as a host's own credential does |
 
 ## A host that cannot call
-A missing file, an app that is not listed, and a 401 could each be given to the app as a refusal. But another host, with another file, may have sent the same key and had it applied.
-The app would be told that it failed. So these are repeated and reported as stuck, and an expired token loses no work order.
+With a missing file, or an app that is not listed, the host writes no byte. So the call waits and is reported, and a secret that arrives late loses no work order.
+`b38d524f` repeated a call after a 401 too. That cannot be done [at most once](calls-at-most-once.md), since a status does not prove that nothing was stored. The app now gets it.
 
 ## Echoes
 Debugging endpoints and error pages repeat a request's headers. The host masks the whole secret in its common spellings, with one regular expression, and keeps the length so that JSON stays valid.
