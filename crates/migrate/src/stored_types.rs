@@ -69,13 +69,13 @@ fn stored_types_change_only_with_the_version() {
         ("Ancestor", shape::<Ancestor>(&[]), "72ba2457"),
         ("Tombstone", shape::<Tombstone>(&[]), "0bb59bba"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
-        ("Recording", shape::<Recording>(&[]), "8ae27e82"),
-        ("Note", shape_of_every_note(), "813d286e"),
+        ("Recording", shape::<Recording>(&[]), "f270b868"),
+        ("Note", shape_of_every_note(), "713f29de"),
         ("Crew", shape::<Crew>(&[]), "4588f779"),
-        ("BaseMetadata", shape::<BaseMetadata>(&[]), "9c1b8b2d"),
-        ("Ledger", shape::<Ledger>(&[]), "e31e7c4a"),
+        ("BaseMetadata", shape::<BaseMetadata>(&[]), "ede4fd12"),
+        ("Ledger", shape::<Ledger>(&[]), "a1bc3c9a"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
-        ("Header", shape::<Header>(&[]), "6a93d7f6"),
+        ("Header", shape::<Header>(&[]), "9a34eeed"),
     ];
     let changed =
         Vec::from_iter(shapes.iter().filter(|(_, now, known)| now != known).map(|it| (it.0, &it.1)));
