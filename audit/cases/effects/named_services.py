@@ -4,6 +4,7 @@ import base64
 import json
 import ssl
 import subprocess
+import time
 
 from harness import Cluster, apps, case, demand, machine, moving_sky, need, orders, wait, wait_for
 from harness.clients import Client
@@ -25,12 +26,14 @@ def open_calls(cluster: Cluster) -> list[str]:
 def a_call_of_25_s_is_answered_across_handovers() -> None:
     cluster = Cluster(6, moving_sky(6))
     server, client = serve(cluster)
-    client.send(order("/sleep/25"), order("/next"))
+    client.send(order("/held"), order("/next"))
     wait_for(server.paths, "the call to arrive")
     term = cluster.show("orders")["term"]
-    got = statuses(client, 2, 45)
-    need(cluster.show("orders")["term"] >= term + 2, "the session did not move twice")
-    demand(got == [201, 201] and server.paths() == ["/sleep/25", "/next"], f"the app got {got} for {server.paths()}")
+    time.sleep(25)
+    need(wait(lambda: cluster.show("orders").get("term", 0) >= term + 2, 60), "the session did not move twice")
+    server.release.set()
+    got = statuses(client, 2)
+    demand(got == [201, 201] and server.paths() == ["/held", "/next"], f"the app got {got} for {server.paths()}")
 
 
 def kill_the_sender(entry: str) -> tuple[Cluster, Orders, Client]:
@@ -97,9 +100,10 @@ def a_close_gives_a_last_turn_and_names_unknown_calls() -> None:
     demand(statuses(client, 1) == [201] and server.paths() == ["/last/20"], f"the app got {results(client)}")
 
     _, client = cluster.serve("other", orders.app('closing_time = "1s"'))
-    client.send(order("/held"))
+    client.send(order("/held", timeout_ms=8000))
     wait_for(lambda: "/held" in server.paths(), "the call to arrive")
     said = cluster.attempt("session", "close", "other", "--wait", "30s", "--json")
+    demand(said.status == 0, f"it did not close: {said.text}")
     calls = [(call["call"], call["state"]) for call in json.loads(said.output)["calls"]]
     demand((1, "unknown") in calls and server.paths() == ["/last/20", "/held"], f"{said.text} after {server.paths()}")
 
@@ -135,7 +139,7 @@ def a_secret_is_in_no_file_and_no_output() -> None:
 
     save = machine.new_directory("save")
     said = [cluster.attempt(*words).text for words in (["status"], ["session", "show", "orders"], ["cluster", "show", "--json"])]
-    said += [cluster.operate("session", "save", "orders", save), str(results(client))]
+    said += [cluster.operate("session", "save", "orders", "--out", save), str(results(client))]
     files = [path for top in (cluster.directory, save) for path in top.rglob("*") if path.is_file()]
     places = {str(path): path.read_bytes() for path in files if path.parent.name != "secrets"} | {"commands": str(said).encode()}
     need(any(b"***" in data for place, data in places.items() if "/data/" in place), "the logs' answers cannot be searched")

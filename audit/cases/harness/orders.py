@@ -5,7 +5,6 @@ import json
 import ssl
 import subprocess
 import threading
-import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,7 +33,7 @@ class Result(NamedTuple):
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
-    """It stores each order at once. `/held` is answered once the case says, `/sleep/N` after N s, and `/status/N` with N."""
+    """It stores each order at once. `/held` is answered once the case says, and `/status/N` with N."""
 
     protocol_version = "HTTP/1.1"
     server: "Orders"
@@ -48,7 +47,6 @@ class Handler(http.server.BaseHTTPRequestHandler):
         _, _, kind, *rest = self.path.split("/")
         if kind == "held":
             self.server.release.wait()
-        time.sleep(int(rest[0]) if kind == "sleep" else 0)
         return self.answer(int(rest[0]) if kind == "status" else 201, {"path": self.path, "got": credentials})
 
     do_GET = do_POST = do_PUT = do_DELETE = handle_order
