@@ -99,13 +99,20 @@ def a_close_gives_a_last_turn_and_names_unknown_calls() -> None:
     cluster.operate("session", "close", "orders", "--wait", "30s")
     demand(statuses(client, 1) == [201] and server.paths() == ["/last/20"], f"the app got {results(client)}")
 
-    _, client = cluster.serve("other", orders.app('closing_time = "1s"'))
-    client.send(order("/held", timeout_ms=8000))
-    wait_for(lambda: "/held" in server.paths(), "the call to arrive")
-    said = cluster.attempt("session", "close", "other", "--wait", "30s", "--json")
-    demand(said.status == 0, f"it did not close: {said.text}")
-    calls = [(call["call"], call["state"]) for call in json.loads(said.output)["calls"]]
-    demand((1, "unknown") in calls and server.paths() == ["/last/20", "/held"], f"{said.text} after {server.paths()}")
+    def close(name: str) -> tuple[bool, list[str]]:
+        said = json.loads(cluster.attempt("session", "close", name, "--wait", "30s", "--json").output)
+        return said["closed"], [call["state"] for call in said["calls"]]
+
+    server.status = 504
+    cluster.serve("unknown", orders.app())
+    demand((said := close("unknown")) == (True, ["unknown"]), f"with an unknown call: {said}")
+
+    # A call that was never sent exists nowhere else, so its session is kept.
+    _, client = cluster.serve("held-up", orders.app())
+    client.send(order("/first"))
+    need(statuses(client, 1) == [UNKNOWN], f"the app got {results(client)}")
+    demand((said := close("held-up")) == (False, ["unknown", "not_sent"]), f"with a call behind it: {said}")
+    demand(server.paths() == ["/last/20", "/last/30", "/first"], f"the server got {server.paths()}")
 
 
 @case("services", seconds=20, memory_gib=2)

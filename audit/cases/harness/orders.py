@@ -47,7 +47,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         _, _, kind, *rest = self.path.split("/")
         if kind == "held":
             self.server.release.wait()
-        return self.answer(int(rest[0]) if kind == "status" else 201, {"path": self.path, "got": credentials})
+        return self.answer(int(rest[0]) if kind == "status" else self.server.status, {"path": self.path, "got": credentials})
 
     do_GET = do_POST = do_PUT = do_DELETE = handle_order
 
@@ -68,7 +68,7 @@ class Orders(http.server.ThreadingHTTPServer):
     def __init__(self, cluster: Cluster, tls: ssl.SSLContext | None = None) -> None:
         super().__init__((cluster.ground_ip, PORT), Handler)
         self.stored: list[Order] = []
-        self.token, self.release = TOKEN, threading.Event()
+        self.token, self.status, self.release = TOKEN, 201, threading.Event()
         if tls:
             self.socket = tls.wrap_socket(self.socket, server_side=True)
         threading.Thread(target=self.serve_forever, daemon=True).start()
