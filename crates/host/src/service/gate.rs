@@ -4,7 +4,9 @@
 //! that is ready too late is kept for the next attempt.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -46,13 +48,16 @@ impl LeaseEnd {
 /// Once this is set, a request waits no longer for its answer.
 pub(super) type HangUp = Arc<AtomicBool>;
 
+type Addresses = BTreeSet<SocketAddr>;
+
 const HANG_UP_WITHIN: Duration = Duration::from_millis(500);
 
 thread_local! {
     static HANG_UP: RefCell<HangUp> = RefCell::default();
     /// That of the request which this thread is making. One that was left behind must not leave under a later lease.
     static LEASE: RefCell<Option<LeaseEnd>> = const { RefCell::new(None) };
-    static USES_KEPT_CONNECTIONS: Cell<bool> = const { Cell::new(true) };
+    /// Where the service's name leads, for the request that this thread is making.
+    static ADDRESSES: RefCell<Addresses> = RefCell::default();
     static AWAITS_ANSWER: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -69,8 +74,9 @@ pub(super) fn open_until(end: LeaseEnd) {
     LEASE.set(Some(end));
 }
 
-pub(super) fn use_kept_connections(uses: bool) {
-    USES_KEPT_CONNECTIONS.set(uses);
+/// The HTTP client keeps connections by name, and would go on using one to an address that the service has left.
+pub(super) fn note_addresses(addresses: &[SocketAddr]) {
+    ADDRESSES.set(addresses.iter().copied().collect());
 }
 
 pub(super) fn hang_up_on(signal: HangUp) {
@@ -99,30 +105,36 @@ impl<In: Transport> Connector<In> for Unleased {
     type Out = Gated;
 
     fn connect(&self, _: &ConnectionDetails, inner: Option<In>) -> Result<Option<Gated>, Error> {
-        Ok(inner.map(|inner| Gated { inner: Trimmed::keeping_headers(Box::new(inner)), needs_lease: false }))
+        Ok(inner.map(|inner| Gated {
+            inner: Trimmed::keeping_headers(Box::new(inner)),
+            needs_lease: false,
+            addresses: Addresses::new(),
+        }))
     }
 }
 
 #[derive(Debug)]
 struct GatedConnector {
     inner: DefaultConnector,
-    spare: Mutex<Option<Box<dyn Transport>>>,
+    spare: Mutex<Option<(Box<dyn Transport>, Addresses)>>,
 }
 
 impl Connector for GatedConnector {
     type Out = Gated;
 
     fn connect(&self, details: &ConnectionDetails, _: Option<()>) -> Result<Option<Gated>, Error> {
-        let spare = self.spare.lock().take().and_then(|mut spare| is_idle(&mut *spare).then_some(spare));
+        let addresses = Addresses::from_iter(details.addrs.iter().copied());
+        let spare = self.spare.lock().take().filter(|(_, earlier)| *earlier == addresses);
+        let spare = spare.and_then(|(mut spare, _)| is_idle(&mut *spare).then_some(spare));
         let inner = match spare {
             Some(spare) => spare,
             None => self.inner.connect(details, None)?.ok_or(Error::ConnectionFailed)?,
         };
         if let Err(too_late) = pass() {
-            *self.spare.lock() = Some(inner);
+            *self.spare.lock() = Some((inner, addresses));
             return Err(too_late);
         }
-        Ok(Some(Gated { inner: Trimmed::new(inner), needs_lease: true }))
+        Ok(Some(Gated { inner: Trimmed::new(inner), needs_lease: true, addresses }))
     }
 }
 
@@ -137,6 +149,8 @@ fn is_idle(connection: &mut dyn Transport) -> bool {
 struct Gated {
     inner: Trimmed,
     needs_lease: bool,
+    /// It leads to one of these.
+    addresses: Addresses,
 }
 
 impl Gated {
@@ -176,7 +190,7 @@ impl Transport for Gated {
     }
 
     fn is_open(&mut self) -> bool {
-        USES_KEPT_CONNECTIONS.get() && self.inner.is_open()
+        ADDRESSES.with_borrow(|current| *current == self.addresses) && self.inner.is_open()
     }
 
     fn is_tls(&self) -> bool {

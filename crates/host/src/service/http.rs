@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::num::NonZeroU64;
 use std::sync::Once;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -61,8 +60,6 @@ pub(super) struct ServiceClient {
     agent: Mutex<Agent>,
     /// For the next attempt.
     connect_time: Mutex<Duration>,
-    /// The last answer was one after which the call is repeated.
-    is_put_off: AtomicBool,
 }
 
 impl ServiceClient {
@@ -85,7 +82,6 @@ impl ServiceClient {
             address: address.to_owned(),
             agent,
             connect_time: CONNECT_TIME.into(),
-            is_put_off: false.into(),
         }
     }
 
@@ -101,7 +97,6 @@ impl ServiceClient {
         not_after: impl Into<LeaseEnd>,
     ) -> Result<ServiceAnswer, Unanswered> {
         gate::open_until(not_after.into());
-        gate::use_kept_connections(!self.is_put_off.load(Relaxed));
         let outcome = match call {
             Call::Effect { number, suffix, effect } => self.post(term, *number, *suffix, effect),
             Call::Position => self.position(self.session, term, position_paths::PLAIN),
@@ -115,11 +110,6 @@ impl ServiceClient {
         if outcome.as_ref().is_err_and(Unanswered::is_about_tls) {
             *self.agent.lock() = agent(system_roots, DefaultResolver::default(), &self.address);
         }
-        // The service's name may have moved to another address, while the old one keeps its connections open.
-        self.is_put_off.store(
-            matches!(outcome, Ok(ServiceAnswer::Postponed { .. }) | Err(Unanswered::Status(_))),
-            Relaxed,
-        );
         let mut connect_time = self.connect_time.lock();
         let has_run_out = matches!(outcome, Err(Unanswered::Http(ureq::Error::Timeout(Timeout::Connect))));
         *connect_time = if has_run_out && *connect_time < LONGEST_CONNECT_TIME {
@@ -280,12 +270,14 @@ pub(super) fn settings(roots: impl FnOnce() -> RootCerts, address: &str) -> Conf
     config
 }
 
-/// For operators, who would otherwise get only the TLS library's name for a common mistake.
+/// For operators, who would otherwise get only the libraries' own names for these.
 pub(super) fn explain(error: &ureq::Error) -> String {
-    let text = error.to_string();
-    match text.contains("CaUsedAsEndEntity") {
-        true => "the service's own certificate is marked as an authority; issue it with `CA:FALSE`".into(),
-        false => text,
+    match error.to_string() {
+        _ if matches!(error, ureq::Error::Timeout(Timeout::Global)) => "the request ran out of time".into(),
+        text if text.contains("CaUsedAsEndEntity") => {
+            "the service's own certificate is marked as an authority; issue it with `CA:FALSE`".into()
+        }
+        text => text,
     }
 }
 
