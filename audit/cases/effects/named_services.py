@@ -159,7 +159,8 @@ def a_secret_is_in_no_file_and_no_output() -> None:
 def the_operator_names_the_trusted_certificate() -> None:
     cluster, directory = Cluster(), machine.new_directory("service")
     key, certificate = directory / "key.pem", directory / "certificate.pem"
-    words = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=orders", "-keyout", key, "-out", certificate]
+    words = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=orders"]
+    words += ["-keyout", key, "-out", certificate]
     words += ["-addext", f"subjectAltName=IP:{cluster.ground_ip}", "-addext", "basicConstraints=critical,CA:FALSE"]
     subprocess.run(words, check=True, capture_output=True)
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)

@@ -12,7 +12,7 @@ static char text[2 * STATITE_MAX_PAYLOAD];
 static int64_t call(const char *method, const char *path, uint64_t timeout_ms, size_t size, const char *note) {
     const struct statite_header headers[] = {{"Authorization", 13, "mine", 4}, {"X-Note", 6, note, strlen(note)}};
     char *body = malloc(size + 1);
-    for (size_t at = 0; at < size; at++) body[at] = at == 0 || at == size - 1 ? '"' : (char)('a' + at % 23);
+    for (size_t at = 0; at < size; at++) body[at] = (char)(at == 0 || at == size - 1 ? '"' : 'a' + at % 23);
     int64_t number =
         statite_call("orders", 6, method, strlen(method), path, strlen(path), headers, 2, body, size, timeout_ms * 1000000);
     free(body);
