@@ -45,7 +45,7 @@ const LOOK_FOR_RENEWAL_EVERY: Duration = Duration::from_millis(1);
 pub(crate) struct Bridge {
     pub headset: Headset,
     /// The socket may have something to read, or room for what is unsent.
-    pub is_ready: bool,
+    is_ready: bool,
     shared: Arc<Shared>,
     driver: Driver,
     /// The station whose connections this client shares.
@@ -153,6 +153,13 @@ impl Bridge {
         socket
             .into_iter()
             .fold(self.closes_by.unwrap_or(self.alive_at).min(self.driver.deadline()), Instant::min)
+    }
+
+    pub fn on_ready(&mut self, has_hung_up: bool) {
+        self.is_ready = true;
+        if has_hung_up {
+            self.headset.socket.get_mut().expect_end();
+        }
     }
 
     /// Gives the client what the hub has read for it.

@@ -126,7 +126,10 @@ impl EventLoop {
         // The one error to expect is a signal, and the events are then there next time.
         let _ = self.poll.poll(events, Some(Duration::ZERO));
         for event in &*events {
-            self.bridges.get_mut(event.token().0).into_iter().for_each(|bridge| bridge.is_ready = true);
+            self.bridges
+                .get_mut(event.token().0)
+                .into_iter()
+                .for_each(|it| it.on_ready(event.is_read_closed()));
         }
         while let Ok((headset, opening)) = self.arrivals.try_recv() {
             let Some(bridge) = Bridge::open(headset, opening, &mut self.hub, self.shared.clone()) else {
