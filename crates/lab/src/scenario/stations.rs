@@ -21,11 +21,13 @@ pub struct Stations {
     /// The share of sessions whose clients are headsets on WebSockets, with the addresses of all of the site's separate
     /// stations.
     pub websocket_share: f64,
+    /// Headsets are spread over their site's stations. Otherwise all try the first one first.
+    pub spread: bool,
 }
 
 impl Default for Stations {
     fn default() -> Self {
-        Self { per_site: 2, separate: false, plain_share: 0.0, websocket_share: 0.0 }
+        Self { per_site: 2, separate: false, plain_share: 0.0, websocket_share: 0.0, spread: true }
     }
 }
 
