@@ -106,6 +106,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Which measures against stalls pay](what-paid.md) | All five stay. The evidence is good for one, fair for one and weak for three |
 | [Where a host runs its turns](live-path.md) | On the live thread only while that has time to spare. Core affinity is gone. Half the cost was missed |
 | [One tick for a station's clients](one-tick.md) | Event loops and one connection to each host made stations cheaper, and not hosts |
+| [Headsets at a station](headsets-at-a-station.md) | What an input costs on a WebSocket, and a scenario with 65 headsets at one station |
 | [Joining a round's messages](joining-messages.md) | One buffer for each peer and lane, with no measurable gain |
 
 ## Testing
