@@ -1,4 +1,4 @@
-//! Giving apps' memory back to the system slowly.
+//! Giving apps' memory back to the system, on a thread that nobody waits for.
 //!
 //! Some virtual machines hand freed pages to their hypervisor, and send and receive nothing while it takes
 //! them: about 20 ms for 256 MiB. Every cut frees that much, and so does every copy that retires. A host
@@ -40,13 +40,18 @@ pub fn pace_release(mib_per_second: NonZeroU32) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) fn is_paced() -> bool {
-    IS_PACED.load(Relaxed)
-}
-
-pub(crate) fn keep(region: Disused) {
-    backlog().0.push_back(region);
-    ADDED.notify_one();
+/// Freeing 256 MiB of small pages takes 50 ms, and the caller may be running turns or pacing packets.
+pub(crate) fn retire(region: Region) {
+    statite_sys::spawn("release", move || {
+        prefer(Slices::Long);
+        if IS_PACED.load(Relaxed) {
+            let disused = Disused::new(region);
+            backlog().0.push_back(disused);
+            ADDED.notify_one();
+        } else {
+            drop(region);
+        }
+    });
 }
 
 /// A region that holds another session's bytes. The caller must overwrite all of them.
