@@ -15,7 +15,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use statite_sys::give_way;
+use statite_sys::{give_way, touch_page};
 
 use crate::{
     Image, ImageError, Lines, PAGE,
@@ -25,6 +25,9 @@ use crate::{
 
 /// The most pages that are copied while the app waits: about a quarter of a millisecond's worth.
 const PAGES_IN_STOP: usize = 256;
+
+/// How much is copied between two offers of the core. Fresh memory can take 10 µs a page.
+const STEP: usize = 32 * PAGE;
 
 /// An app that grows, or writes more than that, in even the shortest round would never be cut. After this
 /// many rounds it is stopped for as long as its remaining pages take.
@@ -86,8 +89,11 @@ impl Cut {
             changed.add_all(copy.len()..added.end.min(self.earlier_len));
         }
         copy.resize(added.end)?;
-        for start in added.clone().step_by(PAGES_IN_STOP * PAGE) {
-            take(&self.source, copy, start..added.end.min(start + PAGES_IN_STOP * PAGE), &mut self.changed);
+        for start in added.clone().step_by(STEP) {
+            if self.changed.is_none() {
+                touch_page(copy, start);
+            }
+            take(&self.source, copy, start..added.end.min(start + STEP), &mut self.changed);
             give_way();
         }
         for pages in mem::take(&mut self.stale).chunks(PAGES_IN_STOP) {
