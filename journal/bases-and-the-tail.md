@@ -62,7 +62,7 @@ The four cores were nearly full, so this overstates what a half-idle machine gai
 | Faults on the live path | Live threads had 340 a second between them, and turns 190, all of small pages |
 | The file system's journal, and the writing back of bases | This one has no journal, and bases bypass the cache |
 | A sync after every piece | See below |
-| The socket's thread | It reads up to 8 MiB before it offers its core. That gave 20 to 200 waits in each trace, but needs a backlog. Left alone |
+| The socket's thread | 20 to 200 waits in each trace were behind it. It can read 8 MiB before it offers its core, but only 4 to 22 of its runs lasted over 1.5 ms. Left alone |
 | Compiling the app on a host that rises | Two threads that never yield, for about a second. They gave 7 waits in one trace. Left alone |
 | Stations' syncs | Each was two writes, the inode and a flush, since the file grows. Stations made more requests than all logs together |
 | The kernel's `kdamond` | It takes some core for about 8 ms twice a second, and drops cached pages that nobody has mapped after a minute. No program can help that |
