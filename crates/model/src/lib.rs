@@ -8,18 +8,21 @@
 //! [`converted_closes`] has the closes that an earlier release may have let an operator give up.
 //! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
 //! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
+//! [`vouching`] has the outputs that wait at a station, and [`early_notes`] the marks that voters note before the commit.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
 //! must then find a counterexample: that shows both that the rule is needed and that the check can fail.
 
 pub mod converted_closes;
 pub mod crew;
+pub mod early_notes;
 pub mod endings;
 pub mod ground;
 pub mod lease;
 pub mod marks;
 pub mod objections;
 pub mod replicas;
+pub mod vouching;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;
