@@ -51,6 +51,7 @@ impl Cleaner {
 
     /// Does what is due, and returns when more will be.
     pub fn step(&mut self, shared: &Shared) -> Option<Instant> {
+        statite_sys::prefer(statite_sys::Slices::Long);
         if shared.wants_pass.swap(false, SeqCst) || Instant::now() >= self.next_pass {
             self.pass(shared);
         }

@@ -1,5 +1,6 @@
 //! Reads the log only to check it, so that damage is found while other hosts can still make up for it.
 
+use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::time::Instant;
 
@@ -56,7 +57,7 @@ fn condemn_missing(shared: &Shared) {
     let segments = shared.catalog.lock().segments.clone();
     let paths = match shared.disk.list(&shared.directory) {
         Err(error) if error.kind() != ErrorKind::NotFound => return,
-        paths => paths.unwrap_or_default(),
+        paths => HashSet::<_>::from_iter(paths.unwrap_or_default()),
     };
     if let Some(missing) = segments.iter().rfind(|segment| !paths.contains(&segment.path)) {
         damage::condemn(shared, missing);
