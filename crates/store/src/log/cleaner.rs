@@ -222,7 +222,9 @@ fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Resu
     // Entries that have been carried no longer show what a gap meant for them, so that is written down first.
     carry_facts(shared, from)?;
     if !carry_entries(shared, segment, frame_bytes, || Ok(read_whole(shared, segment)))?
-        && !carry_entries(shared, segment, frame_bytes, || damage::assess(shared, segment))?
+        && !carry_entries(shared, segment, frame_bytes, || {
+            damage::assess(shared, segment, segment::Pace::Full)
+        })?
     {
         let what = format!("{} reads differently each time", segment.path.display());
         return Err(io::Error::new(ErrorKind::InvalidData, what));

@@ -15,7 +15,7 @@ use statite_protocol::SessionId;
 
 use super::extents::Extent;
 use super::extract::{extract, gaps};
-use super::segment::{self, Segment, SegmentNumber};
+use super::segment::{self, Pace, Segment, SegmentNumber};
 use super::{LogEvent, Shared};
 use crate::disk::{ALIGNMENT, Aligned, File};
 
@@ -86,7 +86,7 @@ pub(super) fn summary(shared: &Shared) -> Damage {
 
 /// Reads a segment again after a read of it failed, and marks and reports the entries that still do not
 /// verify. Returns what was read.
-pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> {
+pub(super) fn assess(shared: &Shared, segment: &Segment, pace: Pace) -> io::Result<Aligned> {
     let (header, mut extents) = (segment.header, Vec::<(SessionId, Extent)>::new());
     let end = {
         let catalog = shared.catalog.lock();
@@ -100,7 +100,7 @@ pub(super) fn assess(shared: &Shared, segment: &Segment) -> io::Result<Aligned> 
         // A whole directory that is missing may only have been moved, and come back.
         Err(error) if error.kind() == ErrorKind::NotFound && shared.disk.list(&shared.directory).is_ok() => {}
         file => {
-            let is_refused = read_what_is_readable(&*file?, end, &mut contents)? > 0;
+            let is_refused = read_around_refusals(&*file?, end, &mut contents, pace)? > 0;
             shared.damage.refused.lock().extend(is_refused.then_some(header.number));
         }
     }
@@ -161,7 +161,11 @@ pub(super) fn read_block(file: &dyn File, offset: u64, block: &mut [u8]) -> io::
 /// Leaves zeros for the blocks that the disk keeps refusing, and returns where the last of them ends. If it refuses
 /// them all, the fault is probably not in the medium, so it returns the error and no entry is marked as lost.
 pub(super) fn read_what_is_readable(file: &dyn File, end: u64, contents: &mut Aligned) -> io::Result<u64> {
-    let Err(error) = segment::read(file, 0..end, contents) else { return Ok(0) };
+    read_around_refusals(file, end, contents, Pace::Full)
+}
+
+fn read_around_refusals(file: &dyn File, end: u64, contents: &mut Aligned, pace: Pace) -> io::Result<u64> {
+    let Err(error) = segment::read_at_pace(file, 0..end, contents, pace) else { return Ok(0) };
     *contents = Aligned::zeroed(end as usize);
     let (mut is_any_read, mut refused_until) = (false, 0);
     for (block, offset) in contents.chunks_mut(ALIGNMENT).zip((0..end).step_by(ALIGNMENT)) {

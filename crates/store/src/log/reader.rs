@@ -76,7 +76,7 @@ pub(super) fn read(
             Err(_) if locate(next).is_none_or(|(now, _)| now.header != segment.header) => continue,
             // Once the damage is marked, the entries before it are an extent of their own.
             Err(_) if !extent.unreadable && assessed.replace(next) != Some(next) => {
-                damage::assess(shared, &segment).ok();
+                damage::assess(shared, &segment, segment::Pace::Full).ok();
                 continue;
             }
             Err(error) if entries.is_empty() => {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::time::Instant;
 
-use super::segment::SegmentNumber;
+use super::segment::{Pace, SegmentNumber};
 use super::{Shared, damage};
 
 /// The directory is listed this many times for each segment that is read.
@@ -41,7 +41,7 @@ impl Scrubber {
         let Some(segment) = next.cloned() else { return };
         drop(catalog);
         (self.last, self.since) = (segment.header.number, Instant::now());
-        match damage::assess(shared, &segment) {
+        match damage::assess(shared, &segment, Pace::Unhurried) {
             Ok(contents) if segment.header.is_whole_in(&contents) && segment.verifies_in(&contents) => {}
             // Even if it holds only garbage, reopening could not know that.
             Ok(_) => damage::condemn(shared, &segment),

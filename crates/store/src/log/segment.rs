@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::record::{self, Record};
 use super::{parity, stamps};
-use crate::disk::{ALIGNMENT, Aligned, File, PIECE, random_name};
+use crate::disk::{ALIGNMENT, Aligned, File, PIECE, random_name, with_backoff};
 
 pub(super) const EXTENSION: &str = "log";
 const MAGIC: u64 = u64::from_le_bytes(*b"STATLOG\n");
@@ -90,7 +90,8 @@ impl Segment {
     pub fn verifies_in(&self, file: &[u8]) -> bool {
         let first = self.header.first_frame();
         let frames = self.header.frames(first, file.get(first as usize..).unwrap_or_default());
-        frames.last().map_or(first, |frame| frame.span.bytes.end) >= self.end
+        frames.inspect(|_| statite_sys::give_way()).last().map_or(first, |frame| frame.span.bytes.end)
+            >= self.end
     }
 }
 
@@ -245,10 +246,30 @@ fn labelled(label: &[u8; LABEL], frame: &[u8]) -> Option<Vec<u8>> {
 
 /// Reads `range` into `buffer`, which comes out shorter if the file is.
 pub(super) fn read(file: &dyn File, range: Range<u64>, buffer: &mut Aligned) -> io::Result<()> {
+    read_at_pace(file, range, buffer, Pace::Full)
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Pace {
+    Full,
+    /// It rests after each piece. Otherwise every step of every sync on the disk would wait behind one.
+    Unhurried,
+}
+
+pub(super) fn read_at_pace(
+    file: &dyn File,
+    range: Range<u64>,
+    buffer: &mut Aligned,
+    pace: Pace,
+) -> io::Result<()> {
     buffer.resize(range.end.saturating_sub(range.start) as usize);
     let mut filled = 0;
     for piece in buffer.chunks_mut(PIECE) {
-        let read = file.read_at(range.start + filled as u64, piece)?;
+        let mut read = || file.read_at(range.start + filled as u64, piece);
+        let read = match pace {
+            Pace::Full => read(),
+            Pace::Unhurried => with_backoff(read),
+        }?;
         filled += read;
         if read < piece.len() {
             break;
