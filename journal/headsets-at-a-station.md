@@ -35,6 +35,21 @@ With 300 inputs of 64 KiB a second, copying and filling buffers were 4% of the s
 One headset, with logs in memory, in a release build from before the change, was 1.20 and 0.67 ms slower at the median than a client in the lab (two seeds, 10 s, a busy machine).
 A load thread that sleeps sends a headset's inputs up to a millisecond late, before they wait for the station's tick. One that polls sends each at once, as the JavaScript client does.
 
+## With outputs released at the station
+
+Headsets take that path with no change to the terminal, since its loop waits in the same `Hub`. These are debug builds of `9a73e8b4`, with one reference headset and logs in memory, for 8 s each, on three cores of a machine with a load of 40.
+Every thread sleeps when idle. The runs alternated, with seeds 1 to 3 twice.
+
+| Median above the floor, ms | First round | Second round |
+|---|---|---|
+| A client in the lab's station | 3.48, 3.15, 3.02 | 3.85, 3.72, 3.20 |
+| A headset on a WebSocket | 4.84, 5.07, 4.68 | 5.38, 5.00, 4.47 |
+| The same, sending each input at once (`clients.batch_ms = 0`) | | 4.79, 5.38, 3.78 |
+| A headset before that commit | 10.49 | |
+| A client beside the stations, which keeps the long path | 9.55 | |
+
+**Here the gap is 1.3 to 1.9 ms, which misses the target.** Without the lab's own batching it is 0.6 to 1.7. The rest was not traced. The suspects are the two more threads that must be woken, and the stations' link, which now joins two processes.
+
 ## Tried and dropped
 
 The lab reads every WebSocket of a thread whenever any is readable. I had it poll first, and give a turn only to the sessions that were ready.
