@@ -50,7 +50,7 @@ pub use self::records::Records;
 pub use self::rejections::{Awaited, CallError, Callers};
 pub use self::removal::Removal;
 pub use self::restore::{Liveness, WriteBase};
-pub use self::stations::{Relayed, StationCall, StationInfo, StationReply};
+pub use self::stations::{LinkState, Relayed, StationCall, StationInfo, StationReply};
 pub use self::stranding::{CREW, forgotten, removal, stranded};
 pub use self::survey::{NameError, SessionSurvey, Survey};
 pub use self::upgrade::Upgraded;

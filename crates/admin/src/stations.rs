@@ -1,6 +1,7 @@
 //! Calls to stations. Nobody can dial a station, so each goes through a host that the station has dialled.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -61,6 +62,17 @@ pub struct StationInfo {
     pub has_kept_damage: bool,
     /// The revoked stations that had no confirmed change which is now lost. `None` if it may have lost one itself.
     pub answers_for: Option<BTreeSet<StationId>>,
+    /// To each of its site's other stations, by number.
+    pub links: BTreeMap<u32, LinkState>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkState {
+    Up,
+    /// The station has only just started, or learnt of the other.
+    Connecting,
+    /// With the address that is being called, if one is known.
+    Cut(Option<SocketAddr>),
 }
 
 /// A call or a reply between the host and the station.

@@ -87,6 +87,11 @@ impl Addresses {
         (self.ip(Endpoint::host(host.into(), self.hosts)), self.relay_port(lane)).into()
     }
 
+    /// Where one of the [site links](crate::Settings::site_links) is reached, once it has sent a packet.
+    pub fn reach_terminal(&self, terminal: TerminalId) -> SocketAddr {
+        (self.ip(Endpoint::terminal(terminal, 0)), self.relay_port(Lane::Live)).into()
+    }
+
     /// What a host binds.
     pub fn bind_host(&self, host: impl Into<ProcessId>, lane: Lane) -> SocketAddr {
         (self.ip(Endpoint::host(host.into(), self.hosts)), HOST_PORTS[lane as usize]).into()

@@ -58,7 +58,7 @@ impl Impairments {
         match path.medium {
             Medium::Laser => Some(&self.laser),
             Medium::Ground | Medium::Forwarded => Some(&self.ground),
-            Medium::Wire => None,
+            Medium::Wire | Medium::Site => None,
         }
     }
 

@@ -18,6 +18,8 @@ pub(crate) enum Medium {
     Forwarded,
     /// The lab's direct link to every host, which ignores the sky.
     Wire,
+    /// The local network between a site's stations.
+    Site,
 }
 
 pub(crate) struct Path {

@@ -77,6 +77,13 @@ fn find(from: Party, to: Party, mark: Mark, at: Nanos, shared: &Shared) -> Optio
         }
         (Party::Terminal(terminal), Party::Host(to)) => ground(terminal, to.host, true),
         (Party::Host(from), Party::Terminal(terminal)) => ground(terminal, from.host, false),
-        (Party::Terminal(_), Party::Terminal(_)) => None,
+        (Party::Terminal(from), Party::Terminal(to)) => {
+            let site_of = |it: TerminalId| {
+                settings.terminals.get(it.0 as usize).filter(|_| settings.site_links.contains(&it))?.site
+            };
+            let quality = Quality { jitter: settings.site_delay / 2, loss: 0.0 };
+            (site_of(from)? == site_of(to)?)
+                .then(|| path(Medium::Site, Vec::new(), settings.site_delay, quality))?
+        }
     }
 }

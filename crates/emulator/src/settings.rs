@@ -1,5 +1,6 @@
 //! What to emulate, and who lives where.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -25,6 +26,10 @@ pub struct Settings {
     pub pools: Vec<Range<u32>>,
     /// The terminals whose bytes the record also counts separately.
     pub forwarders: Vec<TerminalId>,
+    /// The terminals that can reach each other within a site. No others can.
+    pub site_links: BTreeSet<TerminalId>,
+    /// How long a packet between those takes. Jitter adds up to half as much.
+    pub site_delay: Duration,
     /// Addresses for programs that come and go, at a site or with `None` on the wire. See
     /// [`Emulator::gateway`](crate::Emulator::gateway). Only a relay with no fleet can have any.
     pub gateways: Vec<Option<SiteId>>,
@@ -110,6 +115,8 @@ impl Settings {
             terminals,
             pools: Vec::new(),
             forwarders: Vec::new(),
+            site_links: BTreeSet::new(),
+            site_delay: Duration::ZERO,
             gateways: Vec::new(),
             ground: reference,
             laser: reference,

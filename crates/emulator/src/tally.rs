@@ -42,7 +42,7 @@ impl Tally {
             Medium::Forwarded => {
                 (self.ground, self.forwarded) = (self.ground + bytes, self.forwarded + bytes)
             }
-            Medium::Wire => {}
+            Medium::Wire | Medium::Site => {}
         }
     }
 

@@ -24,6 +24,7 @@ pub(crate) enum Victim {
     Client(usize),
     Stations(SiteId, BTreeSet<StationId>),
     Sink,
+    SiteLink(SiteId),
 }
 
 impl Victim {

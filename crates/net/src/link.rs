@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{Connection, Dir, StreamId};
-use statite_sky::ProcessId;
+use statite_sky::{ProcessId, StationId};
 
 use crate::certificate::Certificate;
 use crate::congestion::{self, AckState};
@@ -59,6 +59,8 @@ pub(crate) enum Stage {
         host: ProcessId,
         is_known: bool,
     },
+    /// We are calling another station of this site.
+    Calling(StationId),
     /// An incoming connection that has not been admitted yet.
     Accepting,
     Open(Peer),

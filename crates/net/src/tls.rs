@@ -65,12 +65,12 @@ pub(crate) fn dialling(
     instance: Instance,
     versions: Versions,
 ) -> Result<Arc<QuicClientConfig>, Error> {
-    let (Config { credential, trust, is_shared, .. }, roots) = (own, roots(&own.trust.authorities)?);
+    let (Config { credential, is_shared, .. }, roots) = (own, roots(&own.trust.authorities)?);
     let standard = WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?;
     let mut config = rustls::ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
-        .with_custom_certificate_verifier(Verifier::new(standard, trust))
+        .with_custom_certificate_verifier(Verifier::new(standard, own))
         .with_client_auth_cert(chain(own, instance)?, credential.seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn(&[if *is_shared { version::SHARED } else { "" }]);
     config.resumption = Resumption::disabled();
@@ -78,11 +78,11 @@ pub(crate) fn dialling(
 }
 
 pub(crate) fn accepting(own: &Config, instance: Instance) -> Result<Arc<QuicServerConfig>, Error> {
-    let (Config { credential, trust, versions, .. }, roots) = (own, roots(&own.trust.authorities)?);
+    let (Config { credential, versions, .. }, roots) = (own, roots(&own.trust.authorities)?);
     let standard = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
     let mut config = rustls::ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(Verifier::new(standard, trust))
+        .with_client_cert_verifier(Verifier::new(standard, own))
         .with_single_cert(chain(own, instance)?, credential.seed.pkcs8().into())?;
     config.alpn_protocols = versions.alpn(&["", version::SHARED]);
     config.send_tls13_tickets = 0;

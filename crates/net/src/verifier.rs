@@ -2,6 +2,8 @@
 //! [dials only hosts of a retired authority](Trust::dials_only_retired), or the caller is a station or a host whose
 //! issuer a trusted one has [endorsed](Endorsement).
 //!
+//! A station's certificate is only for calling, so on a site link the station that is called is checked as a caller is.
+//!
 //! It adds a reason to one kind of failure: a certificate of a retired authority gets the alert for a revoked one. So
 //! its holder can tell that it will never be accepted from meeting a host that has yet to hear of a new key.
 
@@ -14,6 +16,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
 use crate::certificate::Certificate;
+use crate::config::Config;
 use crate::endorsement::Endorsement;
 use crate::identity::Identity;
 use crate::tls::{self, Extras};
@@ -23,11 +26,12 @@ use crate::trust::{Invalid, Trust};
 pub(crate) struct Verifier<V: ?Sized> {
     standard: Arc<V>,
     trust: Arc<Trust>,
+    is_site_link: bool,
 }
 
 impl<V: ?Sized> Verifier<V> {
-    pub fn new(standard: Arc<V>, trust: &Arc<Trust>) -> Arc<Self> {
-        Arc::new(Self { standard, trust: trust.clone() })
+    pub fn new(standard: Arc<V>, own: &Config) -> Arc<Self> {
+        Arc::new(Self { standard, trust: own.trust.clone(), is_site_link: own.is_site_link })
     }
 
     fn check_issuer(&self, certificate: &CertificateDer<'_>) -> Option<Result<(), Invalid>> {
@@ -87,6 +91,13 @@ impl ServerCertVerifier for Verifier<WebPkiServerVerifier> {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        if self.is_site_link {
+            let callee =
+                Certificate::parse(own).filter(|it| tls::verify(&self.trust.authorities, it).is_ok());
+            return callee
+                .map(|_| ServerCertVerified::assertion())
+                .ok_or(CertificateError::UnknownIssuer.into());
+        }
         if self.trust.dials_only_retired {
             return match self.check_issuer(own) {
                 Some(Err(Invalid::Retired)) => Ok(ServerCertVerified::assertion()),

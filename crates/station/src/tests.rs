@@ -17,7 +17,11 @@ fn the_directory_stays_small_and_keeps_every_sessions_last_grant() {
     let (key, root, id) = (ClusterKey::generate(), tempfile::tempdir().unwrap(), "farm/1".parse().unwrap());
     let sky = SkyConfig { sites: vec!["farm".into()], train: Some(Train::default()), ..SkyConfig::default() };
     let file = ClusterFile::new(key.authority(), SystemTime::now(), <_>::default(), sky.clone());
-    let settings = Settings { directory: root.path().into(), bind: Some(([127, 0, 0, 1], 0).into()) };
+    let settings = Settings {
+        directory: root.path().into(),
+        bind: Some(([127, 0, 0, 1], 0).into()),
+        link: <_>::default(),
+    };
     let station =
         Station::open(Cluster::new(file.clone(), sky.build().unwrap()), key.station(id), settings).unwrap();
 

@@ -17,6 +17,7 @@ use statite_protocol::{
 use crate::comparison::AnswersFor;
 use crate::departures::Departures;
 use crate::error::StationError;
+use crate::link::SiteLink;
 use crate::records::{RecordFile, Records};
 
 /// How many records are copied to a new file at a time. Clients wait meanwhile.
@@ -39,6 +40,7 @@ pub struct Witness {
     sync_wanted: Condvar,
     stopped: Condvar,
     dish: Waker,
+    pub(crate) link: SiteLink,
     credential: parking_lot::Mutex<Credential>,
     cluster: Cluster,
     origin: Instant,
@@ -68,9 +70,9 @@ impl Witness {
     pub(crate) fn new(
         credential: Credential,
         cluster: Cluster,
-        records: Records,
-        file: RecordFile,
+        (records, file): (Records, RecordFile),
         dish: Waker,
+        link: SiteLink,
     ) -> Self {
         let state = State {
             station: Station::new(StartId(rand::random()), records),
@@ -87,6 +89,7 @@ impl Witness {
             sync_wanted: Condvar::new(),
             stopped: Condvar::new(),
             dish,
+            link,
             credential: credential.into(),
             stored_configuration: cluster.configuration.stamp.into(),
             cluster,
@@ -117,6 +120,10 @@ impl Witness {
         let (mut state, now) = (self.lock(), self.now());
         inputs.for_each(|input| state.station.handle(now, input));
         self.act(&mut state).then(|| std::mem::take(&mut state.to_send))
+    }
+
+    pub(crate) fn on_link(&self, _: impl Iterator<Item = (u32, bytes::Bytes)>) -> bool {
+        self.lock().is_running
     }
 
     /// Returns whether the station is still running, and so has written everything.

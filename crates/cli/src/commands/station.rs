@@ -1,12 +1,13 @@
 //! `statite station`: a site's witness, terminal and forwarder in one process.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
 
 use miette::{IntoDiagnostic, Result};
 use statite_cluster::read_secret;
-use statite_station::{Settings, Station};
+use statite_station::{LinkSettings, Settings, Station};
 
 use super::terminal::{GroundArgs, announce, catch_sighup};
 use crate::cluster_files::load_cluster;
@@ -38,16 +39,33 @@ pub struct Args {
     /// With --init: the site has never had a session, so sessions can be created and listed before every host has run
     #[arg(long, requires = "init")]
     new_site: bool,
+    /// The UDP address at which the site's other stations reach this one. They learn it through the hosts [default: any
+    /// port of the address from which hosts are called]
+    #[arg(long, value_name = "IP:PORT")]
+    link: Option<SocketAddr>,
+    /// Where to call the site's station with this number, if its own --link is not reachable from here
+    #[arg(long, value_name = "NUMBER=IP:PORT", value_parser = parse_link_to)]
+    link_to: Vec<(u32, SocketAddr)>,
     #[command(flatten)]
     ground: GroundArgs,
 }
 
-pub fn run(Args { credential: path, directory, init, new_site, ground }: Args) -> Result<ExitCode> {
+fn parse_link_to(text: &str) -> Result<(u32, SocketAddr), &'static str> {
+    let parsed =
+        text.split_once('=').and_then(|(number, address)| number.parse().ok().zip(address.parse().ok()));
+    parsed.ok_or("give a station's number and its address, such as 2=10.0.0.2:7310")
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { credential: path, directory, init, new_site, link, link_to, ground } = args;
     let sighup = catch_sighup()?;
     ground.check_listen()?;
     let (cluster, credential) = (load_cluster(&ground.cluster)?, read_secret(&path).into_diagnostic()?);
-    let settings =
-        Settings { directory: directory.unwrap_or_else(|| path.with_extension("data")), bind: ground.bind() };
+    let settings = Settings {
+        directory: directory.unwrap_or_else(|| path.with_extension("data")),
+        bind: ground.bind(),
+        link: LinkSettings { listen: link, addresses: link_to.into_iter().collect() },
+    };
     if init {
         Station::init(&cluster, &credential, &settings.directory, new_site).into_diagnostic()?;
         println!("{} is ready. Start the station without --init", settings.directory.display());

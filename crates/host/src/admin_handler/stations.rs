@@ -1,5 +1,7 @@
 //! Passes operators' calls on to the stations that have dialled this host, and their replies back. It remembers nothing.
 
+use std::net::SocketAddr;
+
 use statite_admin::{LANE, Relayed, Reply, StationCall, StationReply};
 use statite_net::{Duplicate, Endpoint, Lane, Peer, StationId};
 use statite_protocol::wire;
@@ -29,4 +31,13 @@ pub(crate) fn pass_reply(endpoint: &mut Endpoint, from: Peer, reply: Relayed<Sta
     }
     // It fails only if the operator has given up.
     let _ = endpoint.send(Peer::Operator(operator), LANE, wire::encode(&Reply::Station(message)));
+}
+
+/// Gives a station's address to the others of its site, so that they can call it.
+pub(crate) fn pass_address(endpoint: &mut Endpoint, from: StationId, address: SocketAddr) {
+    let is_other = |peer: &Peer| matches!(*peer, Peer::Station(it) if it.site == from.site && it != from);
+    for other in Vec::from_iter(endpoint.peers().filter(is_other)) {
+        // The station repeats it for as long as it is needed.
+        let _ = endpoint.send(other, Lane::STATION_ADDRESSES, wire::encode(&(from, address)));
+    }
 }

@@ -118,8 +118,11 @@ impl Fleet {
             config
         };
         let station = |&id: &StationId| {
-            let settings =
-                statite_station::Settings { directory: directory.path().join(id.to_string()), bind: None };
+            let settings = statite_station::Settings {
+                directory: directory.path().join(id.to_string()),
+                bind: None,
+                link: <_>::default(),
+            };
             let cluster = Cluster::load(&cluster_path).unwrap();
             Station::init(&cluster, &key.station(id), &settings.directory, true).unwrap();
             Station::open(cluster, key.station(id), settings).unwrap()

@@ -83,6 +83,7 @@ impl Testbed {
         let homes = &cluster_spec.fleet.layout.sessions;
         let stations = StationPlace::all(scenario, sky, homes, &mut settings.terminals);
         settings.pools = stations.iter().map(|station| station.pool.clone()).collect();
+        settings.site_links = stations.iter().map(|station| station.link).collect();
         // The emulator cannot tell a station's own bytes from those of its headsets.
         let without_headsets =
             stations.iter().filter(|it| !it.is_separate || scenario.stations.websocket_share == 0.0);
@@ -207,6 +208,7 @@ fn emulation(
         ground: quality(&scenario.links.ground),
         laser: quality(&scenario.links.laser),
         impairments: scenario.links.impairments(),
+        site_delay: millis(scenario.links.site_delay_ms),
         queue: millis(scenario.links.queue_ms),
         mtu: scenario.links.mtu,
         live_threads: cores.relay_threads(scenario, sky, usual.live_threads),

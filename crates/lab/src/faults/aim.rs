@@ -128,6 +128,10 @@ impl FaultRunner<'_> {
             &Target::Role(role @ (Role::Station | Role::OtherStation | Role::Stations | Role::Forwarder)) => {
                 return aim(self.stations_in_role(role, world.fleet.number_of(session?)? as usize)?);
             }
+            Target::Role(Role::SiteLink) => {
+                let number = world.fleet.number_of(session?)? as usize;
+                return aim(Victim::SiteLink(world.scenario.session_plans(sky).get(number)?.site));
+            }
             Target::Role(Role::Sink) => return aim(Victim::Sink),
         };
         let cells: Vec<CellId> = match fault.cell {

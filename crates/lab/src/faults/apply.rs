@@ -181,7 +181,10 @@ impl FaultRunner<'_> {
             Victim::Stations(..) => {
                 let places =
                     self.world.testbed.ground.places.iter().filter(|it| aim.victim.has_station(it.id));
-                places.flat_map(|place| place.terminals()).map(Party::Terminal).collect()
+                places.flat_map(|place| place.terminals().chain([place.link])).map(Party::Terminal).collect()
+            }
+            &Victim::SiteLink(site) => {
+                self.world.testbed.ground.at(site).map(|it| Party::Terminal(it.link)).collect()
             }
             Victim::Sink => return None,
         };
@@ -198,6 +201,7 @@ impl FaultRunner<'_> {
             _ => (Peers::Everyone, Direction::Both),
         };
         let others = match peers {
+            _ if matches!(aim.victim, Victim::SiteLink(_)) => Parties::All,
             Peers::Everyone => Parties::AllBut(victims.clone()),
             Peers::Hosts => {
                 let hosts = self.world.testbed.cluster.file.book.processes().into_iter().map(Party::Host);

@@ -28,6 +28,7 @@ impl Exposure {
         match victim {
             _ if kind.is_planned() => None,
             Victim::Sink => Some(Severity::Single),
+            Victim::SiteLink(site) => (*site == self.site).then_some(Severity::Single),
             Victim::Stations(site, stations) => {
                 let is_cut_off = disables(kind) && self.stations.is_subset(stations);
                 (*site == self.site).then_some(if is_cut_off { Severity::Outage } else { Severity::Single })

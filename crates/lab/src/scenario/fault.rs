@@ -119,7 +119,7 @@ pub enum DiskAfterKill {
 #[serde(
     untagged,
     expecting = "expected a host's number, a list of them, or one of source, successor, \
-    standby, follower, pair, crew, plane, all, client, station, other-station, stations, forwarder and sink"
+    standby, follower, pair, crew, plane, all, client, station, other-station, stations, forwarder, site-link and sink"
 )]
 pub enum Target {
     Host(u32),
@@ -168,6 +168,8 @@ pub enum Role {
     Forwarder,
     /// The effect sink.
     Sink,
+    /// The link between the stations of the session's site.
+    SiteLink,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -20,6 +20,8 @@ pub struct Links {
     pub ground: LinkQuality,
     /// Between two hosts.
     pub laser: LinkQuality,
+    /// How long a packet takes between a site's stations. Jitter adds up to half as much.
+    pub site_delay_ms: f64,
     /// A packet that would wait longer than this for a link is dropped.
     pub queue_ms: f64,
     /// The largest packet, headers included.
@@ -32,6 +34,7 @@ impl Default for Links {
         Self {
             ground: LinkQuality::default(),
             laser: LinkQuality::default(),
+            site_delay_ms: 0.1,
             queue_ms: 20.0,
             mtu: 1500,
             down: Vec::new(),

@@ -10,8 +10,8 @@ use statite_sky::{HostId, Sky};
 
 use super::mistake::Mistake;
 use super::{
-    Cells, ClientPath, DiskAfterKill, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers, Role,
-    Scenario, SessionPlan, Stations, Target, Uneven,
+    Cells, ClientPath, Direction, DiskAfterKill, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers,
+    Role, Scenario, SessionPlan, Stations, Target, Uneven,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -51,6 +51,7 @@ impl Scenario {
             down.validate(&sky, self.duration)
                 .map_err(|mistake| mistake.under(format!("links.down[{i}]")))?;
         }
+        within("links.site_delay_ms", self.links.site_delay_ms, MILLIS)?;
         within("links.queue_ms", self.links.queue_ms, MILLIS)?;
         within("links.mtu", self.links.mtu, 1500..=59_000)?;
         within("fleet.ground_machines", self.fleet.ground_machines.unwrap_or(1), 1..=1000)?;
@@ -234,7 +235,8 @@ impl Fault {
         if let Cells::One(cell) = self.cell {
             within("cell", cell, 0..=scenario.hosts.cells - 1)?;
         }
-        let is_on_hosts = !target.is_station() && !matches!(target, Target::Role(Role::Client | Role::Sink));
+        let is_on_hosts = !target.is_station()
+            && !matches!(target, Target::Role(Role::Client | Role::Sink | Role::SiteLink));
         require(is_on_hosts || self.cell == Cells::All, "cell", "only hosts have cells; leave this out")?;
         let hosts = match &target {
             Target::Host(host) => std::slice::from_ref(host),
@@ -261,7 +263,7 @@ impl Fault {
             (target, _) if target.is_station() && !scenario.has_separate_stations() => {
                 (false, "no station is a process of its own; see `stations.per_site` and `stations.separate`")
             }
-            (Target::Role(Role::OtherStation), _) if scenario.stations.per_site < 2 => {
+            (Target::Role(Role::OtherStation | Role::SiteLink), _) if scenario.stations.per_site < 2 => {
                 (false, "each site has only one station")
             }
             (target, Kind::Partition { from, .. }) if target.is_station() => {
@@ -279,6 +281,13 @@ impl Fault {
                     fits,
                     "a station has no bases, and can be killed, lose power, be frozen or have its packets harmed",
                 )
+            }
+            (Target::Role(Role::SiteLink), Kind::Partition { from, direction }) => (
+                (from, direction) == (Peers::Everyone, Direction::Both),
+                "the site link is cut whole; leave `from` and `direction` out",
+            ),
+            (Target::Role(Role::SiteLink), kind) => {
+                (kind.is_for_packets(), "the site link can only be cut or have its packets harmed")
             }
             (Target::Role(Role::Sink), kind) => {
                 let fits = matches!(kind, Kind::Partition { from: Peers::Everyone | Peers::Hosts, .. });

@@ -26,7 +26,7 @@ const ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
 /// What a caller may send while it waits: a few repeats of its first packet.
 const WAITING_BYTES: u64 = 64 << 10;
 
-/// Only a host has one.
+/// Only a host and a site link have one.
 pub(super) struct Acceptor {
     config: ServerConfig,
     waiting: VecDeque<Incoming>,

@@ -31,7 +31,7 @@ impl Endpoint {
     }
 
     pub(super) fn send_to_duplicates(&mut self, to: Peer, bytes: &[u8]) {
-        if let (Peer::Station(_), Some(route)) = (to, self.routes.get(&to)) {
+        if let (Peer::Station(_), Some(route), false) = (to, self.routes.get(&to), self.config.is_site_link) {
             route
                 .open
                 .iter()

@@ -128,20 +128,25 @@ impl Endpoint {
                 let route = self.routes.get(&self.peer_for(host));
                 Some(link.since + route.map_or(ANSWER_TIMEOUT, |it| it.back_off.answer_timeout(now)))
             }
-            Stage::Dialling { heard: true, .. } | Stage::Checking { .. } | Stage::Accepting => {
-                Some(link.since + HANDSHAKE_TIMEOUT)
-            }
+            Stage::Dialling { heard: true, .. }
+            | Stage::Checking { .. }
+            | Stage::Calling(_)
+            | Stage::Accepting => Some(link.since + HANDSHAKE_TIMEOUT),
             Stage::Open(_) => None,
         }
     }
 
-    /// The host's address as this socket reports it. An IPv6 socket reports an IPv4 peer by its mapped address.
     pub(super) fn address_of(&self, host: ProcessId) -> Option<SocketAddr> {
-        match self.config.book.address(host, self.config.plane)? {
+        Some(self.as_reported(self.config.book.address(host, self.config.plane)?))
+    }
+
+    /// An IPv6 socket reports an IPv4 peer by its mapped address.
+    pub(super) fn as_reported(&self, address: SocketAddr) -> SocketAddr {
+        match address {
             SocketAddr::V4(it) if self.local_address().is_ipv6() => {
-                Some((it.ip().to_ipv6_mapped(), it.port()).into())
+                (it.ip().to_ipv6_mapped(), it.port()).into()
             }
-            address => Some(address),
+            address => address,
         }
     }
 
@@ -159,13 +164,22 @@ impl Endpoint {
         stage: Stage,
         now: Instant,
     ) -> Option<ConnectionHandle> {
-        let address = self.address_of(host)?;
+        self.connect_to((Identity::Host(host), self.address_of(host)?), tls, stage, now)
+    }
+
+    pub(super) fn connect_to(
+        &mut self,
+        (callee, address): (Identity, SocketAddr),
+        tls: Arc<QuicClientConfig>,
+        stage: Stage,
+        now: Instant,
+    ) -> Option<ConnectionHandle> {
         let ack_state = Arc::new(AckState::default());
         let mut config = ClientConfig::new(tls);
         config.transport_config(self.config.quic_transport(ack_state.clone()));
-        let connected = self.quic.connect(now, config, address, &Identity::Host(host).dns_name());
+        let connected = self.quic.connect(now, config, address, &callee.dns_name());
         let (handle, quic) =
-            connected.inspect_err(|error| tracing::warn!(%host, %address, %error, "cannot dial")).ok()?;
+            connected.inspect_err(|error| tracing::warn!(%callee, %address, %error, "cannot dial")).ok()?;
         self.links.insert(handle, Link::new(quic, ack_state, stage, now));
         Some(handle)
     }
@@ -177,7 +191,7 @@ impl Endpoint {
         let is_shared = self.links.get(handle).shared.is_some() && self.acceptor.is_some();
         self.numbered += 1;
         let peer = match identity.ok_or(CloseReason::Lost)? {
-            Identity::Station(_) if is_shared => Peer::Shared(self.numbered),
+            Identity::Station(_) if is_shared && !self.config.is_site_link => Peer::Shared(self.numbered),
             _ if is_shared => return Err(CloseReason::Lost),
             Identity::Host(process) => self.peer_for(process),
             Identity::Client(grant) => Peer::Client(grant),
@@ -189,10 +203,12 @@ impl Endpoint {
         match link.stage {
             Stage::Accepting => self.acceptor.iter_mut().for_each(|it| it.forget(handle)),
             Stage::Dialling { host, .. } if identity == Some(Identity::Host(host)) => {}
+            Stage::Calling(station) if identity == Some(Identity::Station(station)) => {}
             _ => return Err(CloseReason::Lost),
         }
         (link.stage, link.since) = (Stage::Open(peer), now);
 
+        let do_both_dial = self.config.is_site_link || self.process_of(peer).is_some();
         let route = self.routes.entry(peer).or_insert_with(|| Route::new(self.config.rate, now));
         (route.back_off, route.unsent_since) = Default::default();
         route.dial_after = route.dial_after.min(now + DIAL_INTERVAL);
@@ -200,10 +216,11 @@ impl Endpoint {
         let mut replaced = route.open.clone();
         route.open.push(handle);
         match peer {
-            Peer::Host(_) | Peer::OtherCell(_) if replaced.len() < MAX_CONNECTIONS_PER_PEER => {
+            _ if do_both_dial && replaced.len() < MAX_CONNECTIONS_PER_PEER => {
                 replaced.retain(|&old| self.links.get(old).since + SIMULTANEOUS_DIAL_TIME < now);
             }
-            Peer::Host(_) | Peer::OtherCell(_) | Peer::Forwarder(_) => {}
+            _ if do_both_dial => {}
+            Peer::Forwarder(_) => {}
             Peer::Station(_) => {
                 route.open.rotate_right(1);
                 route.drop_queues();
@@ -226,6 +243,10 @@ impl Endpoint {
     fn admits(&self, identity: Identity) -> bool {
         let is_live = self.config.plane == Plane::Live;
         match (self.config.credential.identity(), identity) {
+            (Identity::Station(own), Identity::Station(other)) => {
+                self.config.is_site_link && own.site == other.site && own != other
+            }
+            _ if self.config.is_site_link => false,
             (Identity::Operator, _) | (_, Identity::Operator) => true,
             (Identity::Station(_), _) | (_, Identity::Station(_)) => is_live,
             // A client whose cluster file lacks its cell gets a newer one from the first cell.
@@ -265,6 +286,7 @@ impl Endpoint {
                 return;
             }
             Stage::Dialling { host, .. } | Stage::Checking { host, .. } => self.peer_for(host),
+            Stage::Calling(station) => Peer::Station(station),
             Stage::Open(peer) => peer,
         };
         let process = self.process_of(peer);

@@ -14,6 +14,7 @@ mod receive;
 mod review;
 mod route;
 mod shared_clients;
+mod site_link;
 mod table;
 mod timing;
 mod wait;
@@ -48,6 +49,7 @@ use crate::fragments::MAX_DATAGRAM;
 use crate::identity::Identity;
 use crate::lanes::{Lane, MAX_MESSAGE};
 use crate::link::{Link, PathStats};
+use crate::shared::Shared;
 use crate::socket::{Batch, Socket};
 use crate::tls::{self, Instance};
 use crate::waker::Waker;
@@ -118,13 +120,9 @@ impl Endpoint {
         let identity = credential.identity();
         let instance = config.instance.unwrap_or_else(|| Instance(rand::random()));
         let unusable = |error: Box<_>| BindError::Credential { identity, reason: format!("{error}") };
-        let acceptor = match identity {
-            Identity::Host(_) => {
-                let tls = tls::accepting(&config, instance).map_err(unusable)?;
-                Some(Acceptor::new(ServerConfig::with_crypto(tls)))
-            }
-            _ => None,
-        };
+        let accepts = config.is_site_link || matches!(identity, Identity::Host(_));
+        let tls = accepts.then(|| tls::accepting(&config, instance)).transpose().map_err(unusable)?;
+        let acceptor = tls.map(|tls| Acceptor::new(ServerConfig::with_crypto(tls)));
         let quic_config = Arc::new(config.quic_endpoint().map_err(|_| BindError::Mtu(config.mtu))?);
         let unbound = |source| BindError::Socket { address: *address, source };
         let (waker, bound_at) = (Waker::new().map_err(unbound)?, Instant::now());
@@ -178,6 +176,11 @@ impl Endpoint {
     /// The certificate that this endpoint presents, as of the last flush.
     pub fn certificate(&self) -> &Certificate {
         self.config.credential.certificate()
+    }
+
+    /// See [`Config::shared`].
+    pub fn shared(&self) -> Shared {
+        self.config.shared.clone()
     }
 
     pub fn instance(&self) -> Instance {

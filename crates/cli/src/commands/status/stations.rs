@@ -1,15 +1,19 @@
 //! What `status` says about stations.
 
+use std::net::SocketAddr;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use statite_admin::{Operator, StationInfo};
+use statite_admin::{LinkState, Operator, StationInfo};
 use statite_cluster::Cluster;
 use statite_net::{Certificate, SiteName, StationId};
 use statite_protocol::StationReadiness;
 
 use crate::commands::cluster::versions::EXPIRES_SOON;
 use crate::output::list;
+
+const CUT: &str = "cut";
+const MISSING: &str = "missing";
 
 pub struct Stations {
     pub rows: Vec<Row>,
@@ -25,6 +29,16 @@ pub struct Row {
     version: Option<u64>,
     sessions: Option<u64>,
     expires_soon: bool,
+    /// To each of its site's other stations.
+    links: Vec<Link>,
+}
+
+#[derive(Serialize)]
+struct Link {
+    to: StationId,
+    state: &'static str,
+    /// Where the other is being called in vain.
+    address: Option<SocketAddr>,
 }
 
 #[derive(PartialEq, Serialize)]
@@ -77,6 +91,7 @@ impl Stations {
             line("Check the disks of these stations, and then delete their .damaged files", &|row| row.state == State::Damaged),
             line("Stations with an earlier version of the configuration", &|row| row.version.is_some_and(|it| it < version)),
             line("Stations with a credential that expires within 30 days", &|row| row.expires_soon),
+            self.cut_links(),
             (!without.is_empty()).then(|| {
                 format!(
                     "\nRun `statite cluster add-stations` for these sites, which have no station, and so serve \
@@ -87,6 +102,27 @@ impl Stations {
             }),
         ];
         lines.into_iter().flatten().collect()
+    }
+
+    /// Only those that both ends report. A station that is silent has a line of its own.
+    fn cut_links(&self) -> Option<String> {
+        let cut = |from: StationId, to: StationId| {
+            let row = self.rows.iter().find(|row| row.id == from)?;
+            let link = row.links.iter().find(|it| it.to == to && [CUT, MISSING].contains(&it.state))?;
+            Some(
+                link.address
+                    .map_or(format!("{to}, whose address is not known"), |it| format!("{to} at {it}")),
+            )
+        };
+        let pairs = self.rows.iter().flat_map(|row| row.links.iter().map(|link| (row.id, link.to)));
+        let describe = |(one, other)| Some(format!("\n  {} and {}", cut(other, one)?, cut(one, other)?));
+        let lines: String = pairs.filter(|(one, other)| one < other).filter_map(describe).collect();
+        (!lines.is_empty()).then(|| {
+            format!(
+                "\nThese stations cannot reach each other, so outputs take an extra round trip to the hosts. Let UDP \
+                 pass between them, or give each a `--link` address that the other can reach:{lines}"
+            )
+        })
     }
 }
 
@@ -112,6 +148,21 @@ impl Row {
             version: info.map(|it| it.stamp.version),
             sessions: info.map(|it| it.sessions),
             expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < now),
+            links: (info.iter().flat_map(|it| &it.links))
+                .map(|(&number, &state)| Link::new(StationId { number, ..id }, state))
+                .collect(),
         }
+    }
+}
+
+impl Link {
+    fn new(to: StationId, state: LinkState) -> Self {
+        let (state, address) = match state {
+            LinkState::Up => ("up", None),
+            LinkState::Connecting => ("connecting", None),
+            LinkState::Cut(None) => (MISSING, None),
+            LinkState::Cut(address) => (CUT, address),
+        };
+        Self { to, state, address }
     }
 }

@@ -47,10 +47,17 @@ impl Ground {
             let directory = testbed.scratch.directory().join(format!("station-{}-{}", site.0, id.number));
             Station::init(&testbed.cluster, &testbed.key.station(id), &directory, true)
                 .doing(format_args!("start station {id}"))?;
+            let link = place.link_settings(&places, testbed);
             if place.is_separate {
-                processes.push(StationProcess::launch(place.clone(), &directory, testbed, cluster_spec)?);
+                processes.push(StationProcess::launch(
+                    place.clone(),
+                    &directory,
+                    &link,
+                    testbed,
+                    cluster_spec,
+                )?);
             } else {
-                let settings = Settings { directory, bind: Some(place.bind(testbed)) };
+                let settings = Settings { directory, bind: Some(place.bind(testbed)), link };
                 let station = Station::open(testbed.cluster.clone(), testbed.key.station(id), settings);
                 in_lab.push((site, station.doing(format_args!("start station {id}"))?));
             }

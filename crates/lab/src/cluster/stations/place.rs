@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use statite_emulator::{Terminal, TerminalId};
 use statite_sky::{SiteId, Sky, StationId};
+use statite_station::LinkSettings;
 
 use crate::cluster::Testbed;
 use crate::scenario::{ClientPath, Scenario, Stations};
@@ -23,6 +24,8 @@ pub(crate) struct StationPlace {
     pub is_separate: bool,
     /// The emulator's terminals for its sockets, which all bind the address of the first.
     pub pool: Range<u32>,
+    /// The terminal for its link to the site's other stations.
+    pub link: TerminalId,
 }
 
 impl StationPlace {
@@ -52,8 +55,8 @@ impl StationPlace {
                     (StationId { site: name, number: index as u32 + 1 }, index < separate);
                 let start = terminals.len() as u32;
                 let end = start + u32::from(scenario.hosts.cells) + if is_separate { headsets } else { 0 };
-                terminals.resize(end as usize, Terminal { site: Some(site), machine });
-                places.push(Self { id, site, machine, is_separate, pool: start..end });
+                terminals.resize(end as usize + 1, Terminal { site: Some(site), machine });
+                places.push(Self { id, site, machine, is_separate, pool: start..end, link: TerminalId(end) });
             }
         }
         places
@@ -61,6 +64,16 @@ impl StationPlace {
 
     pub fn terminals(&self) -> impl Iterator<Item = TerminalId> + use<> {
         self.pool.clone().map(TerminalId)
+    }
+
+    /// The addresses that stations would give each other bypass the emulator.
+    pub(super) fn link_settings(&self, all: &[Self], testbed: &Testbed) -> LinkSettings {
+        let addresses = testbed.emulator.addresses();
+        let others = all.iter().filter(|it| it.site == self.site && it.id != self.id);
+        LinkSettings {
+            listen: Some(addresses.bind_terminal(self.link)),
+            addresses: others.map(|it| (it.id.number, addresses.reach_terminal(it.link))).collect(),
+        }
     }
 
     pub(super) fn bind(&self, testbed: &Testbed) -> SocketAddr {

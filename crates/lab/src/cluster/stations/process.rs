@@ -12,6 +12,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use statite_cluster::write_secret;
+use statite_station::LinkSettings;
 
 use super::StationPlace;
 use crate::cluster::{ClusterSpec, HostDisk, Testbed, usage};
@@ -43,6 +44,7 @@ impl StationProcess {
     pub(super) fn launch(
         place: StationPlace,
         directory: &Path,
+        link: &LinkSettings,
         testbed: &Testbed,
         cluster_spec: &ClusterSpec,
     ) -> Result<Self, Error> {
@@ -60,6 +62,8 @@ impl StationProcess {
             .arg("--directory")
             .arg(directory)
             .args(["--bind", &address.ip().to_string(), "--listen", &address.to_string()])
+            .args(link.listen.map(|it| format!("--link={it}")))
+            .args(link.addresses.iter().map(|(number, address)| format!("--link-to={number}={address}")))
             .env_remove(Secret::VARIABLE)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
