@@ -1,24 +1,43 @@
 //! The thread that syncs the records, and keeps their file short. Nobody else waits for the disk.
+//!
+//! Every output waits for this thread, so another makes the next file.
+
+use std::sync::mpsc;
+use std::thread::{self, Scope};
 
 use crate::directory::Directory;
 use crate::error::StationError;
-use crate::records::{self, RecordFile};
+use crate::records::RecordFile;
 use crate::witness::Witness;
 
 /// A file is replaced once it is this much longer than twice its sessions' latest records.
-const SLACK_BYTES: u64 = 4 << 20;
+const SLACK_BYTES: u64 = 2 << 20;
 
 pub(crate) fn run(witness: &Witness, directory: &Directory) {
     // After a failed sync the kernel may have dropped the pages, so a later one that succeeds would prove nothing.
-    witness.stop(keep_syncing(witness, directory).err());
+    thread::scope(|scope| witness.stop(keep_syncing(witness, directory, scope).err()));
 }
 
-fn keep_syncing(witness: &Witness, directory: &Directory) -> Result<(), StationError> {
-    let mut live_bytes = witness.written().0.length;
+fn keep_syncing<'a>(
+    witness: &'a Witness,
+    directory: &'a Directory,
+    scope: &'a Scope<'a, '_>,
+) -> Result<(), StationError> {
+    let (mut live_bytes, mut is_making_next) = (witness.written().0.length, false);
+    let (made, next) = mpsc::channel();
     while witness.wait_until_sync_is_due() {
         let file = sync(witness)?;
-        if file.length > 2 * live_bytes + SLACK_BYTES {
-            live_bytes = compact(witness, directory, file.number)?;
+        if let Ok(new) = next.try_recv() {
+            (live_bytes, is_making_next) = (compact(witness, directory, new?)?, false);
+        } else if file.length > 2 * live_bytes + SLACK_BYTES && !is_making_next {
+            let made = made.clone();
+            let make = move || {
+                let _ = made.send(RecordFile::create(directory, file.number));
+                witness.ask_for_sync();
+            };
+            let thread = thread::Builder::new().name("station-next".into());
+            thread.spawn_scoped(scope, make).map_err(StationError::Thread)?;
+            is_making_next = true;
         }
     }
     Ok(())
@@ -32,14 +51,15 @@ fn sync(witness: &Witness) -> Result<RecordFile, StationError> {
 }
 
 /// Moves to a new file while notes go on. Returns its length.
-fn compact(witness: &Witness, directory: &Directory, last_number: u64) -> Result<u64, StationError> {
-    witness.replace_file(RecordFile::create(directory, last_number)?).sync()?;
+fn compact(witness: &Witness, directory: &Directory, new: RecordFile) -> Result<u64, StationError> {
+    let old = witness.replace_file(new);
+    old.sync()?;
     let mut copied = None;
     loop {
         copied = witness.copy_records_after(copied)?;
         let file = sync(witness)?;
         if copied.is_none() {
-            return records::remove_before(directory, &file).map(|()| file.length);
+            return old.keep_as_spare(directory).map(|()| file.length);
         }
     }
 }

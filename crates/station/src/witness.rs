@@ -155,6 +155,11 @@ impl Witness {
         self.sync_wanted.wait_while(self.lock(), is_idle).expect(POISONED).is_running
     }
 
+    pub(crate) fn ask_for_sync(&self) {
+        self.lock().needs_sync = true;
+        self.sync_wanted.notify_one();
+    }
+
     /// The file as it is now, and the last write that it has.
     pub(crate) fn written(&self) -> (RecordFile, Ticket) {
         let state = self.lock();

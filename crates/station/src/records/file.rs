@@ -1,15 +1,14 @@
 //! The file to which records are being appended.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
-use statite_cluster::replace_file;
 use statite_protocol::{Rank, SessionId, StationRecord};
 
-use super::EXTENSION;
 use super::format::{self, Frame, HEADER_BYTES};
+use super::{EXTENSION, SPARE};
 use crate::directory::Directory;
 use crate::error::{StationError, at};
 
@@ -23,15 +22,28 @@ pub(crate) struct RecordFile {
 }
 
 impl RecordFile {
-    /// The file appears with its header or not at all.
+    /// The file appears with its header or not at all. It is written over the spare, if there is one, whose frames are
+    /// not valid under another number.
     pub fn create(directory: &Directory, last_number: u64) -> Result<Self, StationError> {
         let number = format::number_after(last_number);
         let path = directory.path.join(format!("{number:016x}.{EXTENSION}"));
         let mut header = format::header(HEADER_BYTES as u64);
         header.resize(HEADER_BYTES, 0);
-        replace_file(&path, &header, 0o600)?;
-        let file = File::options().write(true).open(&path).map_err(at(&path))?;
+        let spare = directory.path.join(SPARE);
+        // The spare's old name must be gone for good before its header changes.
+        directory.sync()?;
+        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&spare);
+        let file = file.map_err(at(&spare))?;
+        file.write_all_at(&header, 0).and_then(|()| file.sync_all()).map_err(at(&spare))?;
+        fs::rename(&spare, &path).map_err(at(&path))?;
+        directory.sync()?;
         Ok(Self { number, length: HEADER_BYTES as u64, path: path.into(), file: file.into() })
+    }
+
+    /// A later file must have every session's record, and be synced. Deleting this one would stall the disk, and a sync
+    /// is faster in a file that does not grow.
+    pub fn keep_as_spare(self, directory: &Directory) -> Result<(), StationError> {
+        fs::rename(&self.path, directory.path.join(SPARE)).map_err(at(&self.path))
     }
 
     /// Once this returns, the records and marks outlast the process.

@@ -18,6 +18,8 @@ use crate::directory::{DAMAGED, Directory, RECORDS_LOST};
 use crate::error::{StationError, at};
 
 const EXTENSION: &str = "records";
+/// A file whose contents are of no more use.
+const SPARE: &str = "spare";
 
 pub(crate) type Records = BTreeMap<SessionId, StationRecord>;
 
@@ -62,6 +64,8 @@ pub(crate) fn open(
         statite_cluster::replace_file(&kept, &bytes, 0o600)?;
     }
 
+    // It may have bad sectors, or be a backup's file under a second name.
+    directory.set_flag(SPARE, false)?;
     let mut file = RecordFile::create(directory, files.last().map_or(0, |&(number, _)| number))?;
     file.append(&records, Vec::new())?;
     file.sync()?;
@@ -101,7 +105,7 @@ fn apply(records: &mut Records, frame: Frame) {
 }
 
 /// `file` must have every session's record, and be synced.
-pub(crate) fn remove_before(directory: &Directory, file: &RecordFile) -> Result<(), StationError> {
+fn remove_before(directory: &Directory, file: &RecordFile) -> Result<(), StationError> {
     for (_, path) in numbered_files(directory)?.iter().filter(|(number, _)| *number < file.number) {
         fs::remove_file(path).map_err(at(path))?;
     }

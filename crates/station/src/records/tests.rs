@@ -177,3 +177,21 @@ fn an_earlier_builds_record_makes_up_only_for_revoked_stations_that_its_list_ski
         assert_eq!(disk.start().unwrap().0, [(session, record.clone())].into());
     }
 }
+
+#[test]
+fn a_file_that_is_written_over_an_earlier_one_has_none_of_its_records() {
+    let disk = Disk::new();
+    let (_, mut first, _) = disk.start().unwrap();
+    let directory = disk.claim("farm/1").unwrap();
+    first.append(&Records::from([record(1, 4), record(2, 4)]), Vec::new()).unwrap();
+    first.sync().unwrap();
+    let (number, length) = (first.number, first.length);
+    first.keep_as_spare(&directory).unwrap();
+    let mut next = RecordFile::create(&directory, number).unwrap();
+    next.append(&Records::from([record(1, 5)]), Vec::new()).unwrap();
+    next.sync().unwrap();
+    drop(directory);
+    assert_eq!(fs::metadata(disk.only_file()).unwrap().len(), length);
+    let (records, _, is_reported) = disk.start().unwrap();
+    assert_eq!((records, is_reported), ([record(1, 5)].into(), false));
+}
