@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_cluster::Stamp;
 use statite_net::{HostId, ProcessId, SiteName, StationId};
-use statite_protocol::StationReadiness;
 use statite_protocol::wire::{self, StationAnswer, StationRequest};
+use statite_protocol::{HeldCounts, StationReadiness};
 
 use super::{Call, Departure, Operator, OperatorError, Reply};
 
@@ -64,6 +64,7 @@ pub struct StationInfo {
     pub answers_for: Option<BTreeSet<StationId>>,
     /// To each of its site's other stations, by number.
     pub links: BTreeMap<u32, LinkState>,
+    pub messages: HeldCounts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,13 @@
 //! What a client needs of the station that it runs in.
 
-use statite_net::Credential;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use statite_net::{Credential, Slot, Waker};
+use statite_protocol::SessionId;
+use statite_protocol::wire::{Emit, Released, Unreleased};
+
+use crate::Arrival;
 
 /// A station's clients share its connections to hosts.
 pub trait LocalStation: Send + Sync {
@@ -9,4 +16,24 @@ pub trait LocalStation: Send + Sync {
 
     /// Whether hosts reject that credential.
     fn is_rejected(&self) -> bool;
+
+    /// Takes these messages. Each is put into `outlet` once it may be shown, which may be at once or never.
+    fn hold(&self, outlet: &Arc<Outlet>, messages: &mut Vec<(SessionId, Slot, Arrival, Unreleased)>);
+}
+
+/// Where any of a station's threads leaves the messages that it has released for one transport's clients.
+pub struct Outlet {
+    pub(crate) released: Mutex<Vec<(Slot, Arrival, Emit, Released)>>,
+    pub(crate) waker: Waker,
+}
+
+impl Outlet {
+    /// Follow it with `wake`, once no lock is held.
+    pub fn put(&self, slot: Slot, arrival: Arrival, emit: Emit, word: Released) {
+        self.released.lock().push((slot, arrival, emit, word));
+    }
+
+    pub fn wake(&self) {
+        self.waker.wake();
+    }
 }

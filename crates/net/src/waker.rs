@@ -38,18 +38,20 @@ impl Waker {
     }
 
     /// Marks the thread as asleep. Returns false if it has been woken already, and so must not sleep.
-    pub(crate) fn begin_wait(&self) -> bool {
+    pub fn begin_wait(&self) -> bool {
         self.0.state.swap(ASLEEP, AcqRel) != WOKEN
     }
 
-    pub(crate) fn end_wait(&self, is_signalled: bool) {
+    /// `is_signalled` says that the descriptor has become readable.
+    pub fn end_wait(&self, is_signalled: bool) {
         self.0.state.swap(AWAKE, AcqRel);
         if is_signalled {
             let _ = self.0.event_fd.read();
         }
     }
 
-    pub(crate) fn event_fd(&self) -> BorrowedFd<'_> {
+    /// For an owner that has a wait of its own, between `begin_wait` and `end_wait`.
+    pub fn event_fd(&self) -> BorrowedFd<'_> {
         self.0.event_fd.as_fd()
     }
 }

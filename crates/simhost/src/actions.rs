@@ -15,6 +15,8 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
             host.reply((session, client), message, not_after)?
         }
         Action::Call { session, term, call, .. } => host.call(session, term, call)?,
+        // Its clients have connections of their own.
+        Action::SendAhead { .. } => {}
         Action::Greet(_) => host.greet(),
         Action::Notice { session, notice } => host.observe(session, notice)?,
         // Calls and plans keep nothing here.

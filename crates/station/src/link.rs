@@ -132,11 +132,11 @@ impl SiteLink {
         state.flush(now);
     }
 
-    /// To one station by its number, or to all.
-    pub fn send(&self, messages: impl Iterator<Item = (Option<u32>, Bytes)>) {
+    /// To each of the others that is connected.
+    pub fn send(&self, messages: impl Iterator<Item = Bytes>) {
         let State { endpoint, others, .. } = &mut *self.lock();
-        for (to, bytes) in messages {
-            for &id in others.keys().filter(|it| to.is_none_or(|number| number == it.number)) {
+        for bytes in messages {
+            for &id in others.keys() {
                 let _ = endpoint.send_datagram(Peer::Station(id), &bytes);
             }
         }

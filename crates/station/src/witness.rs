@@ -3,15 +3,17 @@
 use std::ops::Bound;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use statite_client::LocalStation;
+use bytes::Bytes;
+use statite_client::{Arrival, LocalStation, Outlet};
 use statite_cluster::{Cluster, Stamp};
-use statite_net::{Credential, ProcessId, Waker};
-use statite_protocol::wire::StartId;
+use statite_net::{Credential, ProcessId, Slot, Waker};
+use statite_protocol::wire::{self, StartId, Unreleased};
 use statite_protocol::{
-    Initialization, SessionId, Station, StationAction, StationInput, StationReadiness, Ticket, Time,
+    HeldCounts, HeldMessages, Initialization, SessionId, Station, StationAction, StationInput,
+    StationReadiness, Ticket, Time,
 };
 
 use crate::comparison::AnswersFor;
@@ -22,6 +24,9 @@ use crate::records::{RecordFile, Records};
 
 /// How many records are copied to a new file at a time. Clients wait meanwhile.
 const COPIED_AT_ONCE: usize = 1024;
+
+/// So many are sure to fit one packet.
+const VOUCHES_AT_ONCE: usize = 24;
 
 const POISONED: &str = "no thread panics with the lock";
 
@@ -56,6 +61,8 @@ pub struct Witness {
 
 struct State {
     station: Station<Sender>,
+    /// A client is known by the address of its outlet, and its slot there.
+    held: HeldMessages<(usize, Slot), (Arc<Outlet>, Arrival)>,
     file: RecordFile,
     written: Ticket,
     needs_sync: bool,
@@ -76,6 +83,7 @@ impl Witness {
     ) -> Self {
         let state = State {
             station: Station::new(StartId(rand::random()), records),
+            held: HeldMessages::default(),
             file,
             written: Ticket(0),
             needs_sync: false,
@@ -119,11 +127,42 @@ impl Witness {
     ) -> Option<Vec<StationAction<Sender>>> {
         let (mut state, now) = (self.lock(), self.now());
         inputs.for_each(|input| state.station.handle(now, input));
-        self.act(&mut state).then(|| std::mem::take(&mut state.to_send))
+        let to_send = self.act(&mut state).then(|| std::mem::take(&mut state.to_send));
+        self.release(state);
+        to_send
     }
 
-    pub(crate) fn on_link(&self, _: impl Iterator<Item = (u32, bytes::Bytes)>) -> bool {
-        self.lock().is_running
+    /// Takes what the site's other stations have sent. Returns false once the station has stopped.
+    pub(crate) fn on_link(&self, messages: impl Iterator<Item = (u32, Bytes)>) -> bool {
+        let (mut state, now) = (self.lock(), self.now());
+        for (from, bytes) in messages {
+            if let Ok(vouches) = wire::decode(&bytes) {
+                state.station.handle(now, StationInput::Vouches { from, vouches });
+            }
+        }
+        let is_running = state.is_running;
+        self.release(state);
+        is_running
+    }
+
+    /// Tells the other stations what this one vouches for, and gives clients what may now be shown. The threads that this
+    /// wakes do not find the lock taken.
+    fn release(&self, mut state: MutexGuard<'_, State>) {
+        let State { station, held, is_running: true, .. } = &mut *state else { return };
+        let (vouches, mut outlets) = (station.take_vouches(), Vec::new());
+        held.release(self.now(), station, |&(_, slot), (outlet, arrival), emit, word| {
+            outlet.put(slot, arrival, emit, word);
+            outlets.push(outlet);
+        });
+        drop(state);
+        if !vouches.is_empty() {
+            self.link.send(vouches.chunks(VOUCHES_AT_ONCE).map(|it| wire::encode(&it)));
+        }
+        outlets.iter().for_each(|it| it.wake());
+    }
+
+    pub(crate) fn held_counts(&self) -> HeldCounts {
+        self.lock().held.counts()
     }
 
     /// Returns whether the station is still running, and so has written everything.
@@ -169,8 +208,9 @@ impl Witness {
     pub(crate) fn on_synced(&self, ticket: Ticket) {
         let mut state = self.lock();
         state.station.handle(self.now(), StationInput::Synced(ticket));
-        if self.act(&mut state) && !state.to_send.is_empty() {
-            drop(state);
+        let has_answers = self.act(&mut state) && !state.to_send.is_empty();
+        self.release(state);
+        if has_answers {
             self.dish.wake();
         }
     }
@@ -286,5 +326,14 @@ impl LocalStation for Witness {
 
     fn is_rejected(&self) -> bool {
         self.is_rejected.load(Relaxed)
+    }
+
+    fn hold(&self, outlet: &Arc<Outlet>, messages: &mut Vec<(SessionId, Slot, Arrival, Unreleased)>) {
+        let (mut state, now) = (self.lock(), self.now());
+        for (session, slot, arrival, message) in messages.drain(..) {
+            let client = (Arc::as_ptr(outlet).addr(), slot);
+            state.held.hold(now, (session, client), message, (outlet.clone(), arrival));
+        }
+        self.release(state);
     }
 }

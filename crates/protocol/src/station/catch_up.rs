@@ -1,7 +1,7 @@
 //! After every start, a station copies what its site's other stations know.
 //!
 //! A session that was closed by force or has lost its state to a copy may have no source to repeat that. Without this, a
-//! station with a new, empty or old disk would never hear of it. Stations have no open port, so hosts carry the messages.
+//! station with a new, empty or old disk would never hear of it. Stations may have no link, so hosts carry the messages.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ const PAGE_BYTES: usize = 900;
 
 #[derive(Default)]
 pub(super) struct Site {
-    own: Option<u32>,
+    pub own: Option<u32>,
     /// The numbers of its stations.
     pub listed: BTreeSet<u32>,
     pub revoked: BTreeSet<u32>,
@@ -82,7 +82,7 @@ impl Site {
         stations.iter().copied().filter(|&it| self.is_other(it) && !self.copied.contains(&it))
     }
 
-    fn is_other(&self, number: u32) -> bool {
+    pub fn is_other(&self, number: u32) -> bool {
         self.own.is_some_and(|own| own != number) && !self.revoked.contains(&number)
     }
 

@@ -7,6 +7,7 @@
 mod catch_up;
 #[cfg(test)]
 mod facts_tests;
+mod held;
 mod init;
 mod list;
 mod losses;
@@ -15,6 +16,7 @@ mod record;
 mod refill;
 #[cfg(test)]
 mod tests;
+mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,13 +24,14 @@ use std::time::Duration;
 use statite_sky::{HostId, ProcessId};
 
 use self::catch_up::Site;
+pub use self::held::{HeldCounts, HeldMessages};
 pub use self::init::{Initialization, StationReadiness};
 pub use self::list::StationList;
 pub use self::losses::SiteRecords;
 pub use self::record::StationRecord;
 use self::refill::Refill;
 use crate::wire::{
-    FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation,
+    FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation, Vouch,
 };
 use crate::{Rank, SessionId, Ticket, Time};
 
@@ -64,6 +67,11 @@ pub enum StationInput<P> {
     },
     /// Every write up to this ticket is on disk.
     Synced(Ticket),
+    /// From the site's station with this number, over the link between them.
+    Vouches {
+        from: u32,
+        vouches: Vec<Vouch>,
+    },
 }
 
 /// Something to do, in the order given.
@@ -109,6 +117,12 @@ pub struct Station<P> {
     awaited: BTreeMap<SessionId, Ticket>,
     /// With the write that each waits for, if any.
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
+    /// Likewise.
+    unsynced_vouches: Vec<(Option<Ticket>, Vouch)>,
+    /// For the site's other stations.
+    unsent_vouches: Vec<Vouch>,
+    /// The highest mark for which each of the site's stations has vouched, this one included.
+    vouched: BTreeMap<(SessionId, u32), Rank>,
     /// The sessions that are no longer [in doubt](StationReport::is_in_doubt).
     checked: BTreeSet<SessionId>,
     /// See [`StationRequest::DiscardLostRecords`].
@@ -133,6 +147,9 @@ impl<P: Clone> Station<P> {
             unsynced: VecDeque::new(),
             awaited: BTreeMap::new(),
             answers: Vec::new(),
+            unsynced_vouches: Vec::new(),
+            unsent_vouches: Vec::new(),
+            vouched: BTreeMap::new(),
             checked: BTreeSet::new(),
             discards_lost_records: false,
         }
@@ -143,8 +160,14 @@ impl<P: Clone> Station<P> {
             StationInput::Synced(ticket) => {
                 self.unsynced.retain(|&(written, _)| written > ticket);
                 self.awaited.retain(|_, written| *written > ticket);
-                self.answers.iter_mut().for_each(|(awaited, _)| _ = awaited.take_if(|it| *it <= ticket));
+                let (answers, vouches) = (self.answers.iter_mut(), self.unsynced_vouches.iter_mut());
+                let awaited = answers.map(|it| &mut it.0).chain(vouches.map(|it| &mut it.0));
+                awaited.for_each(|awaited| _ = awaited.take_if(|it| *it <= ticket));
             }
+            StationInput::Vouches { from, vouches } if self.site.is_other(from) => {
+                self.count_vouches(from, &vouches)
+            }
+            StationInput::Vouches { .. } => {}
             StationInput::Site { own, listed, revoked } => self.site.follow_list(own, listed, revoked),
             StationInput::RevokedHosts(hosts) => self.refill.revoked_hosts = hosts,
             StationInput::Initialization(it) => self.initialization = it,
@@ -195,7 +218,10 @@ impl<P: Clone> Station<P> {
             if is_refill || matches!(request, HostRequest::Grant { .. }) {
                 self.checked.insert(session);
             }
+            let known =
+                if let HostRequest::Note { known, .. } = &request { Some(known.clone()) } else { None };
             self.update(session, |record| record.apply(session, request));
+            known.into_iter().for_each(|known| self.vouch_when_synced(session, &known));
             self.refill.hear_of(now, session);
         } else {
             self.ask_other_stations_about(session, &from);
@@ -220,6 +246,7 @@ impl<P: Clone> Station<P> {
             self.unsynced.push_back((self.ticket, now));
             self.ticket.0 += 1;
         }
+        self.count_own_vouches();
         actions.extend(self.answers.extract_if(.., |(awaited, _)| awaited.is_none()).map(|(_, it)| it));
     }
 

@@ -193,7 +193,7 @@ impl Oracle {
             HostMessage::Refused { refusal, .. } if !self.may_lose => {
                 self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
             }
-            HostMessage::Refused { .. } | HostMessage::Crew { .. } => Ok(()),
+            HostMessage::Refused { .. } | HostMessage::Crew { .. } | HostMessage::Unreleased(_) => Ok(()),
         }
     }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use statite_admin::{LinkState, Operator, StationInfo};
 use statite_cluster::Cluster;
 use statite_net::{Certificate, SiteName, StationId};
-use statite_protocol::StationReadiness;
+use statite_protocol::{HeldCounts, StationReadiness};
 
 use crate::commands::cluster::versions::EXPIRES_SOON;
 use crate::output::list;
@@ -31,6 +31,7 @@ pub struct Row {
     expires_soon: bool,
     /// To each of its site's other stations.
     links: Vec<Link>,
+    messages: Option<HeldCounts>,
 }
 
 #[derive(Serialize)]
@@ -148,6 +149,7 @@ impl Row {
             version: info.map(|it| it.stamp.version),
             sessions: info.map(|it| it.sessions),
             expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < now),
+            messages: info.map(|it| it.messages),
             links: (info.iter().flat_map(|it| &it.links))
                 .map(|(&number, &state)| Link::new(StationId { number, ..id }, state))
                 .collect(),

@@ -85,6 +85,13 @@ impl Stations {
             || self.committed.is_some_and(|it| it.generation < self.latest_generation())
     }
 
+    /// The stations on whose vouches a commit may be shown, if there are any. They include those that may not be relied on,
+    /// since this source may not have heard yet that they are.
+    pub fn to_vouch(&self) -> Option<Vec<u32>> {
+        let on_time = Vec::from_iter(self.links.values().filter(|it| !it.is_late).map(|it| it.id.number));
+        (on_time.iter().any(|it| self.relied_on.contains(it)) && !self.is_refused()).then_some(on_time)
+    }
+
     pub fn late(&self) -> Vec<u32> {
         self.links.values().filter(|it| it.is_late).map(|it| it.id.number).collect()
     }
