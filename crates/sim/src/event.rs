@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{HostMessage, ToStation};
+use statite_protocol::wire::{HostMessage, ToStation, Vouch};
 use statite_protocol::{Call, HostId, Index, Input, LeftOut, SessionId, Term, Ticket};
 use statite_simhost::{Step, Transfer};
 
@@ -80,6 +80,10 @@ pub enum StationEvent {
         from: HostId,
         to: u32,
         message: Box<ToStation>,
+    },
+    Vouches {
+        from: u32,
+        vouches: Vec<Vouch>,
     },
     /// For a client whose connection it holds.
     Pass {

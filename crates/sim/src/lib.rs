@@ -17,6 +17,7 @@ mod host;
 mod incidents;
 mod intensity;
 mod jobs;
+mod link;
 mod live;
 mod network;
 mod operator;

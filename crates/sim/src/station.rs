@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use statite_protocol::wire::HostMessage;
 use statite_protocol::{HostId, Input, SessionId, StationAction, StationId, StationInput, Time};
 use statite_simhost::{Alarm, SimulatedStation, StationDisk};
 use statite_sky::CellId;
@@ -88,7 +89,14 @@ impl World {
             }
             StationEvent::Pass { .. } if !station.process.is_up() => return Ok(()),
             StationEvent::Pass { terminal, from, message } => {
-                return self.on_terminal_event(terminal, TerminalEvent::Message { from, message });
+                let HostMessage::Unreleased(message) = *message else {
+                    return self.on_terminal_event(terminal, TerminalEvent::Message { from, message });
+                };
+                let session = self.sessions[self.terminals[terminal].session].id;
+                station.process.hold(Time::at(now), (session, terminal), from, *message)
+            }
+            StationEvent::Vouches { from, vouches } => {
+                station.process.handle(Time::at(now), StationInput::Vouches { from, vouches })
             }
         }
         self.poll_station(number)
@@ -133,6 +141,6 @@ impl World {
                 });
             }
         }
-        Ok(())
+        self.vouch_and_release(number)
     }
 }

@@ -118,6 +118,18 @@ fn so_does_a_set_whose_app_calls_named_services() {
     expect_sweep_to_meet(Plan::FIRST_WITH_CALLS, &wanted);
 }
 
+#[test]
+fn so_does_a_set_whose_stations_release_messages() {
+    let wanted = [
+        "messages released by a station",
+        "messages released on one station's word",
+        "station faults: old disk",
+        "station faults: revoked and replaced",
+        "rollbacks that only stations could see",
+    ];
+    expect_sweep_to_meet(Plan::FIRST_WITH_LINK, &wanted);
+}
+
 /// Some of these sessions wait for good, so this asks only that nothing is lost or wrong, and that no host aborts.
 #[test]
 fn harsh_seeds_keep_every_promise_of_safety() {

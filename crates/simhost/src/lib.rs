@@ -16,5 +16,5 @@ pub use agenda::{Agenda, Alarm};
 pub use copy::{Await, LiveCopy, Worked};
 pub use host::{Host, Workers};
 pub use log::{BadWrite, Log};
-pub use station::{SimulatedStation, StationDisk};
+pub use station::{Release, SimulatedStation, StationDisk};
 pub use transfer::{Arrival, Base, Purpose, Step, Transfer, Transfers};

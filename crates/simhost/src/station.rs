@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use statite_protocol::wire::{StartId, StationRequest};
+use statite_protocol::wire::{HostMessage, Released, StartId, StationRequest, Unreleased, Vouch};
 use statite_protocol::{
-    Initialization, SessionId, Station, StationAction, StationInput, StationRecord, Ticket, Time,
+    HeldMessages, HostId, Initialization, Rank, SessionId, Station, StationAction, StationInput,
+    StationRecord, Ticket, Time,
 };
 
 pub type StationDisk = BTreeMap<SessionId, StationRecord>;
@@ -15,6 +16,17 @@ struct Unsynced {
     records: Vec<(SessionId, StationRecord)>,
     /// When its own sync ends. That of a later write may end sooner, and covers this one too.
     due: Time,
+}
+
+/// A message that a station has released. Its client is to get `message`, and the host that it is `from` gets `word`.
+pub struct Release {
+    pub session: SessionId,
+    pub client: usize,
+    pub from: HostId,
+    pub rank: Rank,
+    pub awaited: Vec<u32>,
+    pub message: HostMessage,
+    pub word: Released,
 }
 
 /// Call [`poll`](Self::poll) after every input, and at [`next_sync`](Self::next_sync).
@@ -30,6 +42,7 @@ pub struct SimulatedStation<P> {
     /// No sync ends while it is.
     pub is_disk_stalled: bool,
     unsynced: VecDeque<Unsynced>,
+    held: HeldMessages<usize, (SessionId, HostId, Rank, Vec<u32>)>,
 }
 
 impl<P: Clone> SimulatedStation<P> {
@@ -43,6 +56,7 @@ impl<P: Clone> SimulatedStation<P> {
             sync_time,
             is_disk_stalled: false,
             unsynced: VecDeque::new(),
+            held: HeldMessages::default(),
         }
     }
 
@@ -55,7 +69,7 @@ impl<P: Clone> SimulatedStation<P> {
 
     /// Ends the process. The operating system still stores all that it wrote.
     pub fn kill(&mut self) {
-        self.process = None;
+        (self.process, self.held) = (None, HeldMessages::default());
         self.sync(self.unsynced.len());
     }
 
@@ -106,6 +120,44 @@ impl<P: Clone> SimulatedStation<P> {
             false
         });
         actions
+    }
+
+    /// What the last poll has for the site's other stations.
+    pub fn take_vouches(&mut self) -> Vec<Vouch> {
+        self.process.as_mut().map(Station::take_vouches).unwrap_or_default()
+    }
+
+    /// The world numbers its clients as it likes.
+    pub fn hold(
+        &mut self,
+        now: Time,
+        (session, client): (SessionId, usize),
+        from: HostId,
+        message: Unreleased,
+    ) {
+        if self.is_up() {
+            let label = (session, from, message.rank, message.awaited.clone());
+            self.held.hold(now, (session, client), message, label);
+        }
+    }
+
+    /// Call it after each poll.
+    pub fn release(&mut self, now: Time) -> Vec<Release> {
+        let mut released = Vec::new();
+        if let Some(station) = &self.process {
+            self.held.release(now, station, |&client, (session, from, rank, awaited), shown, word| {
+                released.push(Release {
+                    session,
+                    client,
+                    from,
+                    rank,
+                    awaited,
+                    message: HostMessage::Emit(shown),
+                    word,
+                })
+            });
+        }
+        released
     }
 
     pub fn next_sync(&self) -> Option<Time> {

@@ -58,3 +58,4 @@ mod tombstones;
 mod undo;
 mod unseen_rollbacks;
 mod upgrades;
+mod vouching;

@@ -66,8 +66,7 @@ impl World {
         let work = if is_slow { self.rng.pick(&[400, 400, 1_500, 7_000].map(ms)) } else { ms(5) };
         let is_applied = matches!(fate, Fate::Answered | Fate::BodyBreaksOff) || self.rng.percent(50);
         let (now, is_keyed) = (self.agenda.now(), request.call.service == KEYED);
-        let way_back =
-            self.network.carry(End::Sink, End::Host(id), Topic::Other, now).map(|(at, _)| at - now);
+        let way_back = self.network.carry(End::Sink, End::Host(id), Topic::Other, now).map(|(at, _)| at);
         let seen = self.session(request.session)?.oracle.call_written(request, *claimed_in)?;
 
         let earlier = seen.applied.filter(|_| is_keyed);
@@ -85,7 +84,7 @@ impl World {
         let answer = HttpAnswer { status, headers, body: request.call.body.clone(), is_cut: has_broken_off };
         seen.answers.extend(matches!(status, 201 | 422).then(|| answer.clone()));
 
-        let returns = way_back.map(|it| leaves + it).filter(|it| it < expires);
+        let returns = way_back.map(|it| it.max(leaves)).filter(|it| it < expires);
         let (at, end) = match returns.filter(|_| fate != Fate::Dropped) {
             Some(at) => (
                 at,

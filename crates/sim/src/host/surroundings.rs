@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{self, HostMessage, PeerMessage, ToStation};
+use statite_protocol::wire::{self, HostMessage, PeerMessage, ToStation, Unreleased};
 use statite_protocol::{
     BundleHash, Call, CallRequest, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine,
     Notice, Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
@@ -72,6 +72,10 @@ impl statite_simhost::Host for Surroundings<'_> {
 
     fn reply(&mut self, (session, client): (SessionId, ClientId), message: HostMessage, _: Time) -> Checked {
         self.world.reply(self.id, session, client, message)
+    }
+
+    fn send_ahead(&mut self, to: (SessionId, ClientId), message: Box<Unreleased>) -> Checked {
+        self.world.send_ahead(self.id, to, message)
     }
 
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Checked {

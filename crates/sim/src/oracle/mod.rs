@@ -4,6 +4,7 @@
 //! Whatever a host emits must follow from its own log, by entries that two disks have held. Those
 //! entries then become history, and every later emitter's log must contain it.
 
+mod ahead;
 mod calls;
 mod entries;
 mod history;

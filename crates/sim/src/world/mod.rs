@@ -23,6 +23,7 @@ use crate::forger::{Channel, Forger};
 use crate::host::{CAPABLE_SPEED, Clock, Host};
 use crate::incidents::Pending;
 use crate::intensity::Intensity;
+use crate::link::Link;
 use crate::network::{End, Network, Topic};
 use crate::plan::Plan;
 use crate::report::{Checked, Promise, Report, Tally, Violation, ensure};
@@ -42,6 +43,7 @@ pub struct World {
     pub(crate) network: Network,
     pub(crate) hosts: Vec<Host>,
     pub(crate) stations: [Station; STATIONS],
+    pub(crate) link: Link,
     pub(crate) terminals: Vec<Terminal>,
     pub(crate) sessions: Vec<Session>,
     pub(crate) faults: Faults,
@@ -85,6 +87,7 @@ impl World {
         faults.waiting = faults::draw(&plan, &mut rng);
         Self {
             network: Network::new(&plan, Rng::new(rng.bits())),
+            link: Link::new(plan.seed),
             plan,
             agenda,
             rng,

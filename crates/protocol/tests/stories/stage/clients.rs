@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use statite_protocol::wire::*;
 use statite_protocol::*;
+use statite_simhost::Release;
 
 use super::Stage;
 use super::app::Tally;
@@ -16,6 +17,8 @@ pub struct Process {
     pub id: ClientId,
     /// It neither sends nor receives.
     pub cut_off: bool,
+    /// The station that holds messages for it. Others reach it whatever becomes of that station.
+    pub station: Option<usize>,
     /// It takes outputs and does not confirm them.
     pub hoards: bool,
     /// It stays connected, and every datagram with an output for it is lost.
@@ -129,6 +132,7 @@ impl Stage {
         self.processes.push(Process {
             id,
             cut_off,
+            station: None,
             hoards,
             starves,
             uplink: Radio::default(),
@@ -252,11 +256,22 @@ impl Stage {
         let now = self.time();
         for &pid in &self.running {
             let process = &mut self.processes[pid];
-            if process.id == client {
+            if let (HostMessage::Unreleased(message), true) = (message, process.id == client) {
+                if let Some(ground) = process.station.map(|it| &mut self.stations[it]) {
+                    ground.process.hold(now, (self.spec.id(), pid), HostId(from as u32), *message.clone());
+                }
+            } else if process.id == client {
                 process.downlink.send(self.now, Packet::To(client, from, message.clone()));
                 process.receive(self.now, now);
             }
         }
+    }
+
+    pub(super) fn on_release(&mut self, Release { client: pid, from, message, word, .. }: Release) {
+        let (client, from) = (self.processes[pid].id, from.0 as usize);
+        self.released += 1;
+        self.deliver(from, client, &message);
+        self.in_flight.push_back((self.now + HOP, Packet::From(client, from, ClientMessage::Released(word))));
     }
 
     pub(super) fn step_processes(&mut self) {

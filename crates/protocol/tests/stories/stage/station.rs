@@ -174,6 +174,7 @@ impl Stage {
             let hosts = hosts.map(|host| (HostId(host as u32).in_cell(Default::default()), host)).collect();
             self.stations[station].inbox.push_back(StationInput::InReach(hosts));
         }
+        let (mut vouches, mut released) = (Vec::new(), Vec::new());
         for (station, ground) in self.stations.iter_mut().enumerate().filter(|(_, it)| !it.frozen) {
             ground.inbox.drain(..).for_each(|input| ground.process.handle(now, input));
             for action in ground.process.poll(now) {
@@ -181,6 +182,17 @@ impl Stage {
                     self.in_flight.push_back((self.now + HOP, Packet::FromStation(station, to, message)))
                 }
             }
+            vouches.push((station as u32 + 1, ground.process.take_vouches()));
+            released.extend(ground.process.release(now));
         }
+        for (from, vouches) in vouches.into_iter().filter(|(_, it)| !it.is_empty() && !self.is_site_link_cut)
+        {
+            let vouch = || StationInput::Vouches { from, vouches: vouches.clone() };
+            self.stations
+                .iter_mut()
+                .filter(|it| it.process.is_up())
+                .for_each(|it| it.inbox.push_back(vouch()));
+        }
+        released.into_iter().for_each(|it| self.on_release(it));
     }
 }

@@ -124,6 +124,14 @@ impl statite_simhost::Host for Surroundings<'_> {
         Ok(())
     }
 
+    fn send_ahead(&mut self, (_, client): (SessionId, ClientId), message: Box<Unreleased>) -> Done {
+        if self.stage.processes.iter().any(|it| it.id == client && it.station.is_some()) {
+            let packet = Packet::To(client, self.number, HostMessage::Unreleased(message));
+            self.stage.in_flight.push_back((self.stage.now + HOP, packet));
+        }
+        Ok(())
+    }
+
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Done {
         self.stage.sink_term = self.stage.sink_term.max(term);
         let answer = self.stage.call_sink(self.number, call);
