@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use statite_net::{Credential, Slot, Waker};
 use statite_protocol::SessionId;
-use statite_protocol::wire::{Emit, Released, Unreleased};
+use statite_protocol::wire::{Released, Shown, Unreleased};
 
 use crate::Arrival;
 
@@ -23,14 +23,14 @@ pub trait LocalStation: Send + Sync {
 
 /// Where any of a station's threads leaves the messages that it has released for one transport's clients.
 pub struct Outlet {
-    pub(crate) released: Mutex<Vec<(Slot, Arrival, Emit, Released)>>,
+    pub(crate) released: Mutex<Vec<(Slot, Arrival, Shown, Released)>>,
     pub(crate) waker: Waker,
 }
 
 impl Outlet {
     /// Follow it with `wake`, once no lock is held.
-    pub fn put(&self, slot: Slot, arrival: Arrival, emit: Emit, word: Released) {
-        self.released.lock().push((slot, arrival, emit, word));
+    pub fn put(&self, slot: Slot, arrival: Arrival, shown: Shown, word: Released) {
+        self.released.lock().push((slot, arrival, shown, word));
     }
 
     pub fn wake(&self) {

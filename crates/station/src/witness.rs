@@ -150,8 +150,8 @@ impl Witness {
     fn release(&self, mut state: MutexGuard<'_, State>) {
         let State { station, held, is_running: true, .. } = &mut *state else { return };
         let (vouches, mut outlets) = (station.take_vouches(), Vec::new());
-        held.release(self.now(), station, |&(_, slot), (outlet, arrival), emit, word| {
-            outlet.put(slot, arrival, emit, word);
+        held.release(self.now(), station, |&(_, slot), (outlet, arrival), shown, word| {
+            outlet.put(slot, arrival, shown, word);
             outlets.push(outlet);
         });
         drop(state);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Station;
-use crate::wire::{Emit, Released, Unreleased};
+use crate::wire::{Released, Shown, Unreleased};
 use crate::{SessionId, Time};
 
 const LONGEST_HOLD: Duration = Duration::from_millis(50);
@@ -51,17 +51,17 @@ impl<C: Ord, T> HeldMessages<C, T> {
         &mut self,
         now: Time,
         station: &Station<P>,
-        mut deliver: impl FnMut(&C, T, Emit, Released),
+        mut deliver: impl FnMut(&C, T, Shown, Released),
     ) {
         let counts = &mut self.counts;
         self.queues.retain(|(session, client), queue| {
             let (before, mut released) = (queue.len(), 0);
             while queue.pop_front_if(|it| now.since(it.since) > LONGEST_HOLD).is_some() {}
-            while let Some(Held { since, message: Unreleased { number, emit, .. }, label }) =
+            while let Some(Held { since, message: Unreleased { number, shown, .. }, label }) =
                 take_next(queue, |it| station.may_release(*session, it))
             {
-                let word = Released { term: emit.term, number, held_for: now.since(since) };
-                deliver(client, label, emit, word);
+                let word = Released { term: shown.term(), number, held_for: now.since(since) };
+                deliver(client, label, shown, word);
                 released += 1;
             }
             counts.released += released;
@@ -77,12 +77,12 @@ impl<C: Ord, T> HeldMessages<C, T> {
 
 /// A term's messages leave in order. They do not wait for an earlier term's, which the client would then ignore.
 fn take_next<T>(queue: &mut VecDeque<Held<T>>, may_release: impl Fn(&Unreleased) -> bool) -> Option<Held<T>> {
-    let (oldest, term) = (&queue.front()?.message, queue.back()?.message.emit.term);
+    let (oldest, term) = (&queue.front()?.message, queue.back()?.message.shown.term());
     if may_release(oldest) {
         return queue.pop_front();
     }
-    let place = queue.iter().position(|it| it.message.emit.term == term)?;
+    let place = queue.iter().position(|it| it.message.shown.term() == term)?;
     let next = (place > 0 && may_release(&queue[place].message)).then(|| queue.remove(place))??;
-    queue.retain(|it| it.message.emit.term >= term);
+    queue.retain(|it| it.message.shown.term() >= term);
     Some(next)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Emit;
+use super::Shown;
 use crate::{Rank, SessionId, Term};
 
 /// From a source to a client's station. No client may see it until the station has released it.
@@ -16,7 +16,7 @@ pub struct Unreleased {
     pub rank: Rank,
     /// The numbers of the stations that must vouch for that commit. There is at least one.
     pub awaited: Vec<u32>,
-    pub emit: Emit,
+    pub shown: Shown,
 }
 
 /// From a station to its site's others: it has synced this mark, and a source may count that as a note.
