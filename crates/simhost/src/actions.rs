@@ -17,6 +17,7 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
         Action::Call { session, term, call, .. } => host.call(session, term, call)?,
         // Its clients have connections of their own.
         Action::SendAhead { .. } => {}
+        Action::Request(request) => host.request(*request)?,
         Action::Greet(_) => host.greet(),
         Action::Notice { session, notice } => host.observe(session, notice)?,
         // Calls and plans keep nothing here.

@@ -4,6 +4,7 @@ use statite_admin::SessionSurvey;
 use statite_protocol::wire::{State, TAKEN_OVER};
 use statite_protocol::{ClientId, Dispute, StationId};
 
+use super::open_calls;
 use crate::output::{count, list, printable, span};
 
 /// `None` if it waits for nothing.
@@ -120,12 +121,15 @@ fn starved_jobs(session: &SessionSurvey) -> Option<String> {
     Some(format!("an idle core on {source}, where its jobs are starved"))
 }
 
-/// What its effects wait for, if that has taken long.
+/// What its effects or calls wait for, if that has taken long.
 pub fn stuck_call(session: &SessionSurvey) -> Option<String> {
-    let stuck = session.status().stuck_call?;
+    let Some(stuck) = &session.status().stuck_call else { return open_calls::stuck(&session.status().calls) };
     let last = match stuck.status {
         Some(status) => format!("it last answered {status}, and is called again in {}", span(stuck.retry_in)),
-        None => "no answer has come".into(),
+        None => match &stuck.error {
+            Some(error) => format!("no answer has come ({})", printable(error)),
+            None => "no answer has come".into(),
+        },
     };
     let (effect, age) = (stuck.effect, span(stuck.age));
     Some(format!("the outside service, where effect {effect} has been stuck for {age}: {last}"))
