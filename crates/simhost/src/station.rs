@@ -152,7 +152,7 @@ impl<P: Clone> SimulatedStation<P> {
                     from,
                     rank,
                     awaited,
-                    message: HostMessage::Emit(shown),
+                    message: shown.into(),
                     word,
                 })
             });

@@ -14,7 +14,7 @@ impl Oracle {
         client: ClientId,
         message: &Unreleased,
     ) -> Checked {
-        let (shown, rank) = (HostMessage::Emit(message.emit.clone()), message.rank);
+        let (shown, rank) = (HostMessage::from(message.shown.clone()), message.rank);
         self.replied(host, log, client, &shown)?;
         let streams = self.history.clients.get(&client);
         let last = match (&shown, streams) {
