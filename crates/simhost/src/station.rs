@@ -146,15 +146,7 @@ impl<P: Clone> SimulatedStation<P> {
         let mut released = Vec::new();
         if let Some(station) = &self.process {
             self.held.release(now, station, |&client, (session, from, rank, awaited), shown, word| {
-                released.push(Release {
-                    session,
-                    client,
-                    from,
-                    rank,
-                    awaited,
-                    message: shown.into(),
-                    word,
-                })
+                released.push(Release { session, client, from, rank, awaited, message: shown.into(), word })
             });
         }
         released

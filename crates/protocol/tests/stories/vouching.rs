@@ -34,7 +34,8 @@ fn a_station_saves_its_client_the_notes_round_trip_and_a_cut_link_costs_no_more_
     let (mut stage, pid) = at_a_station();
     let direct = stage.join(2);
     let usual = latency(&mut stage, direct);
-    assert!(latency(&mut stage, pid) <= usual - NOTING + 1);
+    // The vouch and the release each take one of the stage's steps.
+    assert_eq!(latency(&mut stage, pid), usual - NOTING + 2);
     stage.is_site_link_cut = true;
     assert!(latency(&mut stage, pid) <= usual + NOTING);
     assert_eq!(latency(&mut stage, pid), usual);
