@@ -7,8 +7,8 @@ use super::*;
 use crate::context::Host;
 use crate::fixtures::{at, member_with, ms, recovered_crew, spec};
 use crate::source::confirmation::Confirmation;
+use crate::source::release::Unnoted;
 use crate::source::rivals::Rivals;
-use crate::source::unnoted::Unnoted;
 use crate::wire::{Request, StartId};
 use crate::{Action, ClientId, Ledger};
 

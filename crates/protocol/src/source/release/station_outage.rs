@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use super::stations::Stations;
 use crate::back_pressure::HOLD_CLIENT_BYTES;
+use crate::source::stations::Stations;
 use crate::{Ledger, Time};
 
 /// A new source runs turns for this long without a note, so that a move does not wait for the ground.
@@ -16,7 +16,7 @@ const FIRST_NOTE_WITHIN: Duration = Duration::from_millis(500);
 const MANY_EFFECTS: u64 = 64;
 
 #[derive(Default)]
-pub(super) struct StationOutage {
+pub(in crate::source) struct StationOutage {
     /// When this source first had a commit to note.
     asking_since: Option<Time>,
     stops_turns: bool,

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use super::input_reports::InputReports;
 use super::sent_ahead::{AtStation, SentAhead};
-use super::stations::Stations;
-use super::{Handover, Source};
 use crate::context::Context;
 use crate::member::Member;
+use crate::source::stations::Stations;
+use crate::source::{Handover, Source};
 use crate::wire::{Emit, HostMessage, MemberMessage, PeerBody, Request, Shown};
 use crate::{ClientId, Closure, MemberId, Rank, Time};
 
@@ -26,7 +26,7 @@ const OUTCOME_LIFE: Duration = Duration::from_secs(10);
 const SLOW_NOTE: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
-pub(super) struct Unnoted {
+pub(in crate::source) struct Unnoted {
     messages: VecDeque<Message>,
     sent_ahead: SentAhead,
     /// What the source before this one was holding at its fence.
@@ -132,7 +132,7 @@ impl Unnoted {
         }
     }
 
-    pub fn messages_and_sent_ahead(&mut self) -> (&mut VecDeque<Message>, &mut SentAhead) {
+    pub(super) fn messages_and_sent_ahead(&mut self) -> (&mut VecDeque<Message>, &mut SentAhead) {
         (&mut self.messages, &mut self.sent_ahead)
     }
 
@@ -203,7 +203,12 @@ impl Source {
         }
     }
 
-    pub(super) fn inherit_unnoted(&mut self, ctx: &Context, member: &Member, handover: &mut Handover) {
+    pub(in crate::source) fn inherit_unnoted(
+        &mut self,
+        ctx: &Context,
+        member: &Member,
+        handover: &mut Handover,
+    ) {
         self.unnoted.inherit(std::mem::take(&mut handover.unnoted));
         self.stations.inherit_late(std::mem::take(&mut handover.late_stations));
         if handover.early_answers.is_empty() {

@@ -8,11 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::Source;
-use super::stations::Stations;
 use super::unnoted::Message;
 use crate::context::Context;
 use crate::member::LocalClients;
+use crate::source::Source;
+use crate::source::stations::Stations;
 use crate::wire::{Released, Shown, Unreleased};
 use crate::{Action, ClientId, Time};
 
