@@ -129,6 +129,21 @@ fn headsets_lose_nothing_and_are_never_refused_while_one_station_of_two_fails() 
     assert!(report["station_us_per_input"].as_f64() > Some(0.0) && smoke.is_tidy());
 }
 
+/// A fault that meets no packet is not counted, so the link must run beneath the emulator.
+#[test]
+fn nothing_is_lost_or_refused_while_the_link_between_stations_fails() {
+    let smoke = Smoke::new();
+    let faults = ["kind='partition', at='1s', for='2s'", "kind='lose', chance=0.3, at='5s', for='2s'"];
+    let (status, printed) = smoke.run(&[
+        "stations.websocket_share=0.5",
+        &format!("faults=[{}]", faults.map(|keys| format!("{{target='site-link', {keys}}}")).join(",")),
+        "expect={timing=false, faults=2, no_refusal=true, handovers_per_session=1}",
+    ]);
+    assert_eq!(status, Some(0), "{printed}");
+    let report = smoke.report();
+    assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
+}
+
 #[test]
 fn only_a_session_in_the_labs_own_station_is_served_while_the_separate_ones_are_down() {
     for (shares, refused) in [("websocket_share=0.5", 1), ("websocket_share=0.5, plain_share=0.5", 2)] {

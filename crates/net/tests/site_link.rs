@@ -41,6 +41,20 @@ fn two_stations_connect_whether_one_calls_or_both_do() {
 }
 
 #[test]
+fn a_station_that_calls_again_after_a_crash_replaces_its_old_connection() {
+    let key = ClusterKey::generate();
+    let [mut one, mut crashed, mut other] =
+        ["farm/1", "farm/2", "farm/2"].map(|it| end(&key, key.station(station(it))));
+    call(&mut crashed, "farm/1", &one);
+    exchange(&mut one, &mut crashed);
+    // A call within a second would be taken for one that was made at the same time.
+    run_for([&mut one], Duration::from_millis(1100));
+    one.events.clear();
+    call(&mut other, "farm/1", &one);
+    exchange(&mut one, &mut other);
+}
+
+#[test]
 fn nobody_else_gets_in_whichever_end_calls() {
     let (key, foreign) = (ClusterKey::generate(), ClusterKey::generate());
     let strangers = [

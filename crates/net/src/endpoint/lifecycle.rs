@@ -304,7 +304,8 @@ impl Endpoint {
             route.drop_queues();
         }
         // A station's earlier connections cannot take over, since their lanes may have stopped in mid-message.
-        let abandoned = matches!(peer, Peer::Station(_) if at == 0).then(|| std::mem::take(&mut route.open));
+        let abandons = matches!(peer, Peer::Station(_) if at == 0) && !self.config.is_site_link;
+        let abandoned = abandons.then(|| std::mem::take(&mut route.open));
         // A client's other connections belong to other processes or are stale. It stays connected while any of
         // them is open.
         let carries_on = matches!(peer, Peer::Client(_) | Peer::Station(_)) && !route.open.is_empty();

@@ -1,4 +1,5 @@
 mod records;
+mod vouching;
 
 use super::*;
 use crate::fixtures::{at, ms};
