@@ -1,5 +1,5 @@
 use super::*;
-use crate::wire::{Emit, Received, Unreleased};
+use crate::wire::{Emit, Received, Shown, Unreleased};
 use crate::{End, Facts, Holder};
 
 const LATER: Term = Term::FIRST_GENERATION;
@@ -44,7 +44,12 @@ fn message(term: u64, index: u64, awaited: &[u32]) -> Unreleased {
         probe: 0,
         window: 0,
     };
-    Unreleased { number: index, rank: rank(Term(0), index), awaited: awaited.into(), emit }
+    Unreleased {
+        number: index,
+        rank: rank(Term(0), index),
+        awaited: awaited.into(),
+        shown: Shown::Emit(emit),
+    }
 }
 
 fn releases(station: &Station<()>, index: u64, awaited: &[u32]) -> bool {
