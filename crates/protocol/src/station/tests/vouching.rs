@@ -129,7 +129,7 @@ fn messages_leave_in_order_and_are_dropped_after_50_ms() {
     for (at, index, awaited) in [(0, 6, 3), (10, 7, 2), (10, 8, 2)] {
         held.hold(ms(at), (SESSION, ()), message(1, index, &[awaited]), ());
     }
-    assert_eq!(released(&mut held, ms(50), &station), []);
+    assert!(released(&mut held, ms(50), &station).is_empty());
     hear(&mut station, 3, rank(Term(0), 9));
     assert_eq!(released(&mut held, ms(51), &station), [7, 8]);
     assert_eq!(held.counts(), HeldCounts { held: 3, released: 2, dropped: 1 });
@@ -144,5 +144,5 @@ fn a_later_term_does_not_wait_for_an_earlier_one_which_is_dropped() {
     }
     assert_eq!(released(&mut held, ms(0), &station), [7, 8]);
     hear(&mut station, 3, rank(Term(0), 9));
-    assert_eq!(released(&mut held, ms(0), &station), []);
+    assert!(released(&mut held, ms(0), &station).is_empty());
 }
