@@ -7,7 +7,8 @@ const LATER: Term = Term::FIRST_GENERATION;
 /// Station 1, which has synced a mark at 5 and is not in doubt.
 fn serving() -> Station<()> {
     let mut station = marked_at(5);
-    station.handle(ms(0), site(&[1]));
+    station.handle(ms(0), site(&[1, 2]));
+    station.site.begin(SESSION);
     station.checked.insert(SESSION);
     station
 }
