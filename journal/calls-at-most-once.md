@@ -43,7 +43,7 @@ The last turn needed only an event and a time, since the stage in which an app g
 A close with `--save` has none, since that app lives on. Timers still do not run.
 
 ## What the tests found
-- **A former source was kept for good,** in 5 of the simulator's first 400 seeds. The ledger named it in a claim, and a recovery that waited for an operator never asked it. It is now kept only while it says that it remembers a claim.
+- **A former source was kept for good,** in 5 of the simulator's first 400 seeds. The ledger named it in a claim, and a recovery that waited for an operator never asked it. Asking it whether it remembers a claim left 1 seed in 2,000. It is now kept only by a confirmed log, so a recovery can cost an answer, which is then unknown.
 - **The last turn ran twice,** in a story that loses the source just after it. The new source looked at the committed ledger, which did not have that turn yet.
 
 ## Left alone

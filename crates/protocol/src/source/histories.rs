@@ -35,7 +35,9 @@ impl Source {
         let (now, host) = (ctx.now, probe.member.host());
         probe.call.iter().for_each(|call| ctx.attempts().on_report(now, host, call));
         let open_effect = probe.call.as_ref().and_then(|call| call.open_effect(host));
-        let has_claims = probe.call.as_ref().is_some_and(|call| call.has_claims);
+        // A log that is not confirmed asks nobody about claims, and may wait for an operator.
+        let has_claims = probe.call.as_ref().is_some_and(|call| call.has_claims)
+            && self.life_cycle().is_some_and(LifeCycle::is_confirmed);
         let is_calling = open_effect > member.ledger().map(|it| it.effects.settled())
             || ctx.attempts().kept.are_wanted_of(host, self.last_answered())
             || (has_claims
