@@ -143,10 +143,14 @@ impl Attempts {
     }
 
     pub fn on_call(&mut self, now: Time, term: Term, call: &Call) {
+        let suffix = if let Call::Effect { suffix, .. } = *call { suffix } else { None };
+        self.on_request(now, term, call.effect_number().unwrap_or_default(), suffix);
+    }
+
+    pub fn on_request(&mut self, now: Time, term: Term, effect: Seq, suffix: Option<NonZeroU64>) {
         if let Some((_, effect, _)) = self.other.take() {
             self.lose_track(effect, Ago(Duration::ZERO, now));
         }
-        let effect = call.effect_number().unwrap_or_default();
         if effect != self.effect || self.began.is_none() {
             (self.effect, self.began) = (effect, Some(Ago(Duration::ZERO, now)));
             (self.failures, self.status, self.heard) = Default::default();
@@ -155,7 +159,6 @@ impl Attempts {
         }
         self.slow.retain(|&key, open| key.0 >= effect && (open.is_some() || key.1 != term));
         let overlap = self.overlap(now, None);
-        let suffix = if let Call::Effect { suffix, .. } = *call { suffix } else { None };
         self.own =
             Some(Request { call: (effect, term), suffix, overlap, blocks: false, is_overtaken: false });
         self.called_in = term;
@@ -243,6 +246,10 @@ impl Attempts {
                 self.heard.running = Some(status);
                 // A request that was accepted may itself be the one that runs.
                 let is_unexplained = request.overlap < Overlap::Open || status < REJECTED_FROM;
+                // A plain refusal may hold the same words. They alone never show that another request exists.
+                let is_only_words =
+                    status >= REJECTED_FROM && !matches!(status, 409 | 423) && retry_after.is_none();
+                let is_unexplained = is_unexplained && !(is_only_words && request.overlap == Overlap::None);
                 let is_news = is_unexplained && self.heard.unexplained.replace(status) != Some(status);
                 (is_news, retry_after)
             }
@@ -350,6 +357,7 @@ impl Attempts {
             slow: self.slow_requests(now).collect(),
             called_in: self.called_in,
             keepers: self.kept.keepers(now, me),
+            has_claims: false,
         };
         (self.term > Term(0)).then(|| state.into())
     }
@@ -414,7 +422,7 @@ impl Attempts {
     pub fn stuck(&self, now: Time) -> Option<StuckCall> {
         let age = self.began?.age(now);
         let (effect, status, retry_in) = (self.effect, self.status, self.not_before.since(now));
-        (age >= STUCK_AFTER).then_some(StuckCall { effect, age, status, retry_in })
+        (age >= STUCK_AFTER).then_some(StuckCall { effect, age, status, retry_in, error: None })
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::attempts::Attempts;
 use crate::bookings::KnownBookings;
 use crate::peer_speeds::PeerSpeeds;
+use crate::senders::Senders;
 use crate::sync_times::SyncTimes;
 use crate::wire::{HostMessage, Layout, MemberMessage, PeerBody, PeerMessage, Shown};
 use crate::{
@@ -63,6 +64,10 @@ pub(crate) struct Host {
     pub bookings: KnownBookings,
     /// These are the host's, since a call can outlast the term in which it was made.
     pub attempts: BTreeMap<SessionId, Attempts>,
+    pub senders: BTreeMap<SessionId, Senders>,
+    /// The named services that honour keys.
+    pub keyed_services: BTreeSet<String>,
+    last_request: crate::RequestId,
     /// By session and receiver, with when each closes.
     forwarding: BTreeMap<(SessionId, HostId), (SiteRoute, Time)>,
     /// When the last booked slot for sending old entries to a follower ends.
@@ -97,6 +102,9 @@ impl Host {
             peer_speeds: PeerSpeeds::default(),
             bookings: KnownBookings::default(),
             attempts: BTreeMap::new(),
+            senders: BTreeMap::new(),
+            keyed_services: BTreeSet::new(),
+            last_request: crate::RequestId::default(),
             forwarding: BTreeMap::new(),
             old_log_booked: Time::ZERO,
             random: seed,
@@ -107,6 +115,11 @@ impl Host {
             longest_delay: None,
             ticket: Ticket(1),
         }
+    }
+
+    pub fn next_request(&mut self) -> crate::RequestId {
+        self.last_request.0 += 1;
+        self.last_request
     }
 
     pub fn at(&mut self, now: Time, session: SessionId) -> Context<'_> {
@@ -176,8 +189,14 @@ impl Context<'_> {
         self.host.attempts.entry(self.session).or_default()
     }
 
+    pub fn senders(&mut self) -> &mut Senders {
+        self.host.senders.entry(self.session).or_default()
+    }
+
     pub fn call_state(&self) -> Option<Box<crate::wire::CallState>> {
-        self.host.attempts.get(&self.session)?.state(self.now, self.host.id)
+        let mut state = self.host.attempts.get(&self.session)?.state(self.now, self.host.id)?;
+        state.has_claims = self.host.senders.get(&self.session).is_some_and(|it| !it.is_empty());
+        Some(state)
     }
 
     /// Whether the log's disk is full or failing, and has stopped syncing. Its members can acknowledge nothing.

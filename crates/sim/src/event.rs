@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{HostMessage, ToStation};
+use statite_protocol::wire::{HostMessage, ToStation, Vouch};
 use statite_protocol::{Call, HostId, Index, Input, LeftOut, SessionId, Term, Ticket};
 use statite_simhost::{Step, Transfer};
 
 use crate::faults::Fault;
-use crate::host::Base;
+use crate::host::{Base, Connecting};
 use crate::incidents::Incident;
 
 pub(crate) enum Event {
@@ -50,6 +50,7 @@ pub enum HostEvent {
         from: Index,
         max_bytes: usize,
     },
+    Connected(Box<Connecting>),
     SetAside(Box<LeftOut>),
     PendingOperation(SessionId, PendingOperation),
 }
@@ -79,6 +80,10 @@ pub enum StationEvent {
         from: HostId,
         to: u32,
         message: Box<ToStation>,
+    },
+    Vouches {
+        from: u32,
+        vouches: Vec<Vouch>,
     },
     /// For a client whose connection it holds.
     Pass {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use statite_protocol::wire::{HostMessage, PeerMessage, ToStation};
+use statite_protocol::wire::{HostMessage, PeerMessage, ToStation, Unreleased};
 use statite_protocol::{
-    App, BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
-    Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
+    App, BundleHash, Call, CallRequest, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut,
+    Machine, Notice, Position, SessionId, Speed, Term, Ticket, Time, WorkerOrder, Write,
 };
 use statite_sky::{Advice, Situation, SkyTime, StationId};
 
@@ -46,7 +46,15 @@ pub trait Host: Sized {
         message: HostMessage,
         not_after: Time,
     ) -> Result<(), Self::Error>;
+    /// A world whose clients have connections of their own drops these.
+    fn send_ahead(&mut self, _: (SessionId, ClientId), _: Box<Unreleased>) -> Result<(), Self::Error> {
+        Ok(())
+    }
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Result<(), Self::Error>;
+    /// A world whose app calls no named service does not need this.
+    fn request(&mut self, request: CallRequest) -> Result<(), Self::Error> {
+        unreachable!("this world has no service for {request:?}")
+    }
     /// Every two hosts are connected already.
     fn greet(&mut self) {}
 

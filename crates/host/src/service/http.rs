@@ -13,8 +13,10 @@ use statite_protocol::{
     Ancestor, Call, Digest, Effect, EffectKey, LONGEST_REQUEST, Seq, ServiceAnswer, ServicePosition,
     SessionId, Term, inherited_effects,
 };
+use ureq::config::ConfigBuilder;
 use ureq::http::{Response, StatusCode, Uri};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::typestate::AgentScope;
 use ureq::unversioned::resolver::{DefaultResolver, Resolver};
 use ureq::{Agent, Body, RequestBuilder, Timeout};
 
@@ -31,7 +33,7 @@ const LONGEST_CONNECT_TIME: Duration = Duration::from_secs(32);
 /// Why a call has no answer that may be logged.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Unanswered {
-    #[error(transparent)]
+    #[error("{}", explain(.0))]
     Http(#[from] ureq::Error),
     #[error("the service answered {0}")]
     Status(StatusCode),
@@ -247,9 +249,13 @@ impl ServiceClient {
 }
 
 fn agent(roots: impl FnOnce() -> RootCerts, resolver: impl Resolver, address: &str) -> Agent {
+    Agent::with_parts(settings(roots, address).build(), gate::connector(), RememberingResolver::new(resolver))
+}
+
+pub(super) fn settings(roots: impl FnOnce() -> RootCerts, address: &str) -> ConfigBuilder<AgentScope> {
     let mut config = Agent::config_builder()
         .http_status_as_error(false)
-        // A redirect or a proxy would lead somewhere that the manifest does not grant.
+        // A redirect or a proxy would lead somewhere that the app is not granted.
         .max_redirects(0)
         .proxy(None)
         .user_agent(concat!("statite/", env!("CARGO_PKG_VERSION")))
@@ -261,7 +267,18 @@ fn agent(roots: impl FnOnce() -> RootCerts, resolver: impl Resolver, address: &s
         let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(cryptography().into());
         config = config.tls_config(tls.root_certs(roots()).build());
     }
-    Agent::with_parts(config.build(), gate::connector(), RememberingResolver::new(resolver))
+    config
+}
+
+/// For operators, who would otherwise get only the libraries' own names for these.
+pub(super) fn explain(error: &ureq::Error) -> String {
+    match error.to_string() {
+        _ if matches!(error, ureq::Error::Timeout(Timeout::Global)) => "the request ran out of time".into(),
+        text if text.contains("CaUsedAsEndEntity") => {
+            "the service's own certificate is marked as an authority; issue it with `CA:FALSE`".into()
+        }
+        text => text,
+    }
 }
 
 #[allow(deprecated, reason = "the post-quantum provider is a second, much larger C library")]
@@ -270,7 +287,7 @@ fn cryptography() -> rustls::crypto::CryptoProvider {
 }
 
 /// The machine's trusted authorities, or those that `SSL_CERT_FILE` names.
-fn system_roots() -> RootCerts {
+pub(super) fn system_roots() -> RootCerts {
     static HAS_WARNED: Once = Once::new();
     let found = rustls_native_certs::load_native_certs();
     if let Some(error) = found.errors.first() {
