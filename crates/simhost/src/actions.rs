@@ -16,6 +16,7 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
         }
         Action::Call { session, term, call, .. } => host.call(session, term, call)?,
         Action::Request(request) => host.request(*request)?,
+        Action::SendAhead { session, client, message, .. } => host.send_ahead((session, client), message)?,
         Action::Greet(_) => host.greet(),
         Action::Notice { session, notice } => host.observe(session, notice)?,
         // Calls and plans keep nothing here.

@@ -3,24 +3,30 @@
 use std::ops::Bound;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use statite_client::LocalStation;
+use bytes::Bytes;
+use statite_client::{Arrival, LocalStation, Outlet};
 use statite_cluster::{Cluster, Stamp};
-use statite_net::{Credential, ProcessId, Waker};
-use statite_protocol::wire::StartId;
+use statite_net::{Credential, ProcessId, Slot, Waker};
+use statite_protocol::wire::{self, StartId, Unreleased};
 use statite_protocol::{
-    Initialization, SessionId, Station, StationAction, StationInput, StationReadiness, Ticket, Time,
+    HeldCounts, HeldMessages, Initialization, SessionId, Station, StationAction, StationInput,
+    StationReadiness, Ticket, Time,
 };
 
 use crate::comparison::AnswersFor;
 use crate::departures::Departures;
 use crate::error::StationError;
+use crate::link::SiteLink;
 use crate::records::{RecordFile, Records};
 
 /// How many records are copied to a new file at a time. Clients wait meanwhile.
 const COPIED_AT_ONCE: usize = 1024;
+
+/// So many are sure to fit one packet.
+const VOUCHES_AT_ONCE: usize = 24;
 
 const POISONED: &str = "no thread panics with the lock";
 
@@ -39,6 +45,7 @@ pub struct Witness {
     sync_wanted: Condvar,
     stopped: Condvar,
     dish: Waker,
+    pub(crate) link: SiteLink,
     credential: parking_lot::Mutex<Credential>,
     cluster: Cluster,
     origin: Instant,
@@ -54,6 +61,8 @@ pub struct Witness {
 
 struct State {
     station: Station<Sender>,
+    /// A client is known by the address of its outlet, and its slot there.
+    held: HeldMessages<(usize, Slot), (Arc<Outlet>, Arrival)>,
     file: RecordFile,
     written: Ticket,
     needs_sync: bool,
@@ -68,12 +77,13 @@ impl Witness {
     pub(crate) fn new(
         credential: Credential,
         cluster: Cluster,
-        records: Records,
-        file: RecordFile,
+        (records, file): (Records, RecordFile),
         dish: Waker,
+        link: SiteLink,
     ) -> Self {
         let state = State {
             station: Station::new(StartId(rand::random()), records),
+            held: HeldMessages::default(),
             file,
             written: Ticket(0),
             needs_sync: false,
@@ -87,6 +97,7 @@ impl Witness {
             sync_wanted: Condvar::new(),
             stopped: Condvar::new(),
             dish,
+            link,
             credential: credential.into(),
             stored_configuration: cluster.configuration.stamp.into(),
             cluster,
@@ -116,7 +127,42 @@ impl Witness {
     ) -> Option<Vec<StationAction<Sender>>> {
         let (mut state, now) = (self.lock(), self.now());
         inputs.for_each(|input| state.station.handle(now, input));
-        self.act(&mut state).then(|| std::mem::take(&mut state.to_send))
+        let to_send = self.act(&mut state).then(|| std::mem::take(&mut state.to_send));
+        self.release(state);
+        to_send
+    }
+
+    /// Takes what the site's other stations have sent. Returns false once the station has stopped.
+    pub(crate) fn on_link(&self, messages: impl Iterator<Item = (u32, Bytes)>) -> bool {
+        let (mut state, now) = (self.lock(), self.now());
+        for (from, bytes) in messages {
+            if let Ok(vouches) = wire::decode(&bytes) {
+                state.station.handle(now, StationInput::Vouches { from, vouches });
+            }
+        }
+        let is_running = state.is_running;
+        self.release(state);
+        is_running
+    }
+
+    /// Tells the other stations what this one vouches for, and gives clients what may now be shown. The threads that this
+    /// wakes do not find the lock taken.
+    fn release(&self, mut state: MutexGuard<'_, State>) {
+        let State { station, held, is_running: true, .. } = &mut *state else { return };
+        let (vouches, mut outlets) = (station.take_vouches(), Vec::new());
+        held.release(self.now(), station, |&(_, slot), (outlet, arrival), shown, word| {
+            outlet.put(slot, arrival, shown, word);
+            outlets.push(outlet);
+        });
+        drop(state);
+        if !vouches.is_empty() {
+            self.link.send(vouches.chunks(VOUCHES_AT_ONCE).map(|it| wire::encode(&it)));
+        }
+        outlets.iter().for_each(|it| it.wake());
+    }
+
+    pub(crate) fn held_counts(&self) -> HeldCounts {
+        self.lock().held.counts()
     }
 
     /// Returns whether the station is still running, and so has written everything.
@@ -148,6 +194,11 @@ impl Witness {
         self.sync_wanted.wait_while(self.lock(), is_idle).expect(POISONED).is_running
     }
 
+    pub(crate) fn ask_for_sync(&self) {
+        self.lock().needs_sync = true;
+        self.sync_wanted.notify_one();
+    }
+
     /// The file as it is now, and the last write that it has.
     pub(crate) fn written(&self) -> (RecordFile, Ticket) {
         let state = self.lock();
@@ -157,8 +208,9 @@ impl Witness {
     pub(crate) fn on_synced(&self, ticket: Ticket) {
         let mut state = self.lock();
         state.station.handle(self.now(), StationInput::Synced(ticket));
-        if self.act(&mut state) && !state.to_send.is_empty() {
-            drop(state);
+        let has_answers = self.act(&mut state) && !state.to_send.is_empty();
+        self.release(state);
+        if has_answers {
             self.dish.wake();
         }
     }
@@ -274,5 +326,14 @@ impl LocalStation for Witness {
 
     fn is_rejected(&self) -> bool {
         self.is_rejected.load(Relaxed)
+    }
+
+    fn hold(&self, outlet: &Arc<Outlet>, messages: &mut Vec<(SessionId, Slot, Arrival, Unreleased)>) {
+        let (mut state, now) = (self.lock(), self.now());
+        for (session, slot, arrival, message) in messages.drain(..) {
+            let client = (Arc::as_ptr(outlet).addr(), slot);
+            state.held.hold(now, (session, client), message, (outlet.clone(), arrival));
+        }
+        self.release(state);
     }
 }

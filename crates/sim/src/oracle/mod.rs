@@ -4,6 +4,7 @@
 //! Whatever a host emits must follow from its own log, by entries that two disks have held. Those
 //! entries then become history, and every later emitter's log must contain it.
 
+mod ahead;
 mod calls;
 mod entries;
 mod history;
@@ -197,7 +198,7 @@ impl Oracle {
             HostMessage::Refused { refusal, .. } if !self.may_lose => {
                 self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
             }
-            HostMessage::Refused { .. } | HostMessage::Crew { .. } => Ok(()),
+            HostMessage::Refused { .. } | HostMessage::Crew { .. } | HostMessage::Unreleased(_) => Ok(()),
         }
     }
 
