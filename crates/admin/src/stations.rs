@@ -1,14 +1,15 @@
 //! Calls to stations. Nobody can dial a station, so each goes through a host that the station has dialled.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_cluster::Stamp;
 use statite_net::{HostId, ProcessId, SiteName, StationId};
-use statite_protocol::StationReadiness;
 use statite_protocol::wire::{self, StationAnswer, StationRequest};
+use statite_protocol::{HeldCounts, StationReadiness};
 
 use super::{Call, Departure, Operator, OperatorError, Reply};
 
@@ -61,6 +62,18 @@ pub struct StationInfo {
     pub has_kept_damage: bool,
     /// The revoked stations that had no confirmed change which is now lost. `None` if it may have lost one itself.
     pub answers_for: Option<BTreeSet<StationId>>,
+    /// To each of its site's other stations, by number.
+    pub links: BTreeMap<u32, LinkState>,
+    pub messages: HeldCounts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkState {
+    Up,
+    /// The station has only just started, or learnt of the other.
+    Connecting,
+    /// With the address that is being called, if one is known.
+    Cut(Option<SocketAddr>),
 }
 
 /// A call or a reply between the host and the station.

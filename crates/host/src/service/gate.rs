@@ -4,7 +4,9 @@
 //! that is ready too late is kept for the next attempt.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -13,9 +15,11 @@ use parking_lot::Mutex;
 use statite_protocol::Time;
 use ureq::Error;
 use ureq::unversioned::transport::{
-    Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, Transport,
+    Buffers, ConnectionDetails, Connector, DefaultConnector, NextTimeout, RustlsConnector, TcpConnector,
+    Transport,
 };
 
+use super::early_answer::HearingOut;
 use super::trim::Trimmed;
 use crate::clock::Clock;
 
@@ -44,12 +48,16 @@ impl LeaseEnd {
 /// Once this is set, a request waits no longer for its answer.
 pub(super) type HangUp = Arc<AtomicBool>;
 
+type Addresses = BTreeSet<SocketAddr>;
+
 const HANG_UP_WITHIN: Duration = Duration::from_millis(500);
 
 thread_local! {
     static HANG_UP: RefCell<HangUp> = RefCell::default();
     /// That of the request which this thread is making. One that was left behind must not leave under a later lease.
     static LEASE: RefCell<Option<LeaseEnd>> = const { RefCell::new(None) };
+    /// Where the service's name leads, for the request that this thread is making.
+    static ADDRESSES: RefCell<Addresses> = RefCell::default();
     static AWAITS_ANSWER: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -66,6 +74,11 @@ pub(super) fn open_until(end: LeaseEnd) {
     LEASE.set(Some(end));
 }
 
+/// The HTTP client keeps connections by name, and would go on using one to an address that the service has left.
+pub(super) fn note_addresses(addresses: &[SocketAddr]) {
+    ADDRESSES.set(addresses.iter().copied().collect());
+}
+
 pub(super) fn hang_up_on(signal: HangUp) {
     HANG_UP.set(signal);
 }
@@ -80,26 +93,48 @@ fn pass() -> Result<(), Error> {
     if has_ended { Err(io::Error::other("the lease ended").into()) } else { Ok(()) }
 }
 
+/// For one request to a named service. No lease covers it, since no other host may send it.
+pub(super) fn single_use_connector() -> impl Connector {
+    ().chain(TcpConnector::default()).chain(HearingOut).chain(RustlsConnector::default()).chain(Unleased)
+}
+
+#[derive(Debug)]
+struct Unleased;
+
+impl<In: Transport> Connector<In> for Unleased {
+    type Out = Gated;
+
+    fn connect(&self, _: &ConnectionDetails, inner: Option<In>) -> Result<Option<Gated>, Error> {
+        Ok(inner.map(|inner| Gated {
+            inner: Trimmed::keeping_headers(Box::new(inner)),
+            needs_lease: false,
+            addresses: Addresses::new(),
+        }))
+    }
+}
+
 #[derive(Debug)]
 struct GatedConnector {
     inner: DefaultConnector,
-    spare: Mutex<Option<Box<dyn Transport>>>,
+    spare: Mutex<Option<(Box<dyn Transport>, Addresses)>>,
 }
 
 impl Connector for GatedConnector {
     type Out = Gated;
 
     fn connect(&self, details: &ConnectionDetails, _: Option<()>) -> Result<Option<Gated>, Error> {
-        let spare = self.spare.lock().take().and_then(|mut spare| is_idle(&mut *spare).then_some(spare));
+        let addresses = Addresses::from_iter(details.addrs.iter().copied());
+        let spare = self.spare.lock().take().filter(|(_, earlier)| *earlier == addresses);
+        let spare = spare.and_then(|(mut spare, _)| is_idle(&mut *spare).then_some(spare));
         let inner = match spare {
             Some(spare) => spare,
             None => self.inner.connect(details, None)?.ok_or(Error::ConnectionFailed)?,
         };
         if let Err(too_late) = pass() {
-            *self.spare.lock() = Some(inner);
+            *self.spare.lock() = Some((inner, addresses));
             return Err(too_late);
         }
-        Ok(Some(Gated { inner: Trimmed::new(inner) }))
+        Ok(Some(Gated { inner: Trimmed::new(inner), needs_lease: true, addresses }))
     }
 }
 
@@ -113,6 +148,9 @@ fn is_idle(connection: &mut dyn Transport) -> bool {
 #[derive(Debug)]
 struct Gated {
     inner: Trimmed,
+    needs_lease: bool,
+    /// It leads to one of these.
+    addresses: Addresses,
 }
 
 impl Gated {
@@ -136,7 +174,9 @@ impl Transport for Gated {
     }
 
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
-        pass()?;
+        if self.needs_lease {
+            pass()?;
+        }
         AWAITS_ANSWER.set(true);
         self.inner.transmit_output(amount, timeout)
     }
@@ -150,7 +190,7 @@ impl Transport for Gated {
     }
 
     fn is_open(&mut self) -> bool {
-        self.inner.is_open()
+        ADDRESSES.with_borrow(|current| *current == self.addresses) && self.inner.is_open()
     }
 
     fn is_tls(&self) -> bool {

@@ -68,6 +68,8 @@ pub(crate) struct ClusterSpec<'a> {
     pub program: &'a Path,
     /// The directory for what hosts print.
     pub output: &'a Path,
+    pub services: &'a statite_cluster::Services,
+    pub secrets: &'a Path,
 }
 
 impl Testbed {
@@ -83,6 +85,7 @@ impl Testbed {
         let homes = &cluster_spec.fleet.layout.sessions;
         let stations = StationPlace::all(scenario, sky, homes, &mut settings.terminals);
         settings.pools = stations.iter().map(|station| station.pool.clone()).collect();
+        settings.site_links = stations.iter().map(|station| station.link).collect();
         // The emulator cannot tell a station's own bytes from those of its headsets.
         let without_headsets =
             stations.iter().filter(|it| !it.is_separate || scenario.stations.websocket_share == 0.0);
@@ -93,6 +96,7 @@ impl Testbed {
         book.stations = stations.iter().map(|station| station.id).collect();
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
         file.mtu = scenario.links.mtu as u16;
+        file.services = cluster_spec.services.clone();
         let mut testbed = Self {
             clock: *clock,
             key,
@@ -136,6 +140,7 @@ impl Testbed {
             log_directory: disk.log.clone(),
             base_directory: disk.bases.clone(),
             cell: host.cell.0,
+            secrets: cluster_spec.secrets.to_owned(),
             share_file_pool: true,
             release_mib_s: cluster_spec.scenario.lab.release_mib_s,
             engine: traits.engine.to_string().parse().doing("choose an engine")?,
@@ -207,6 +212,7 @@ fn emulation(
         ground: quality(&scenario.links.ground),
         laser: quality(&scenario.links.laser),
         impairments: scenario.links.impairments(),
+        site_delay: millis(scenario.links.site_delay_ms),
         queue: millis(scenario.links.queue_ms),
         mtu: scenario.links.mtu,
         live_threads: cores.relay_threads(scenario, sky, usual.live_threads),

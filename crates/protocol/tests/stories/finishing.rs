@@ -13,12 +13,12 @@ fn untold(stage: &mut Stage) -> Option<Untold> {
     stage.status(source).unwrap().untold
 }
 
-fn begin_close(stage: &mut Stage) {
+pub fn begin_close(stage: &mut Stage) {
     stage.close(false);
     stage.await_state(|state| *state == State::Finishing);
 }
 
-fn log_saving(stage: &mut Stage, saving: Saving) {
+pub fn log_saving(stage: &mut Stage, saving: Saving) {
     let request = Request::LogSaving { session: stage.spec.id(), saving };
     stage.run_until("that is logged", |stage| {
         stage.source().is_some_and(|source| stage.operate(source, request.clone()) == Response::Done)
@@ -81,7 +81,8 @@ fn expect_to_be_kept(stage: &mut Stage, first_rejected: &[(Seq, u16)], has_app_f
     stage.cut_power();
     stage.run(15_000);
     let (rejected, first_rejected) = (first_rejected.len() as u64, first_rejected.to_vec());
-    let told = Untold { first: Seq(1), last: Seq(2), rejected, first_rejected, has_app_failed };
+    let told =
+        Untold { first: Seq(1), last: Seq(2), rejected, first_rejected, has_app_failed, failed_calls: 0 };
     assert_eq!((stage.state(), untold(stage)), (Some(State::Unsaved), Some(told)));
     log_saving(stage, Saving::Unwanted);
     stage.run_until("it is deleted", |stage| stage.is_deleted());
