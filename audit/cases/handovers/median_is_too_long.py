@@ -1,6 +1,6 @@
 """The median input must be served within 3 ms of the floor that light time sets."""
 
-from harness import advisory, case, demand, expected_to_fail, scenarios
+from harness import advisory, case, demand, scenarios
 
 
 @case("T13", seconds=50, cores=4, memory_gib=8)
@@ -12,7 +12,7 @@ def on_a_small_farm():
 
 
 @case("T1403", seconds=30, cores=2)
-@expected_to_fail("ms above the floor")
+@advisory("only a quiet machine can keep the limit")
 def with_hardly_any_load():
     median = scenarios.real_run(scenarios.SCENARIOS / "smoke.toml")["above_floor_ms"]["p50"]
     demand(median <= 3, f"the median was {median:.2f} ms above the floor")

@@ -124,3 +124,35 @@ fn what_a_station_has_released_is_on_the_disk_of_each() {
         stage.await_being_behind_the_stations();
     }
 }
+
+/// How long each input of three seconds waited for its acknowledgement and its output, in milliseconds.
+fn waits(stage: &mut Stage, pid: Pid, interval: u64) -> Vec<u64> {
+    let (mut sent_at, mut waits) = (Vec::new(), Vec::new());
+    for now in 0..3100 {
+        if now < 3000 && now % interval == 0 {
+            stage.send(pid, "input");
+            sent_at.push(stage.now);
+        }
+        stage.run(1);
+        let process = &stage.processes[pid];
+        let served = process.outputs.len().min(process.acknowledged);
+        waits.extend(sent_at[waits.len()..served].iter().map(|at| stage.now - at));
+    }
+    assert_eq!(waits.len(), sent_at.len());
+    waits
+}
+
+/// T1403. The floor is a round trip to the source and one to a follower. On the stage, whatever passes between threads
+/// takes a step of 1 ms, however little it does. There is no slack beyond those steps, and only one is the stations'.
+#[test]
+fn at_a_station_no_input_waits_for_more_than_two_round_trips() {
+    let (floor, client, hosts, site_link) = (4 * HOP, 2, 3, 1);
+    for interval in [1, 3, 20, 700] {
+        let (mut stage, pid) = at_a_station();
+        let longest = waits(&mut stage, pid, interval).into_iter().max();
+        assert!(
+            longest <= Some(floor + client + hosts + site_link),
+            "{longest:?} ms, at one input in {interval} ms"
+        );
+    }
+}
