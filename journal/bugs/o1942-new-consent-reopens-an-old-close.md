@@ -22,7 +22,7 @@ A crew now also remembers what `loss_accepted` was when it was read from an earl
 | Recover nothing before there are stations | `add-stations --disks-are-current` needs the recovered crew to seed its mark |
 
 ## What no rule can tell
-Suppose that the consent was given under `193c9407` or `3b93b6a9`, to backups that `bf8c219` had only started. The crew that those releases stored is then the same as that of a session which `bf8c219` reopened, and which needed the flag again.
+Suppose that the consent was given under `193c9407` or `3b93b6a9`, to backups that were started before the site had stations, by any of those three releases. The crew that those releases stored is then the same as that of a session which `bf8c219` reopened, and which needed the flag again.
 Their conversion dropped the list of consents that `bf8c219` kept. Ending both would be O915 again, and cannot be undone, so both go on. The remedy is to close the session again.
 
 ## Test
