@@ -46,7 +46,8 @@ pub fn test(part: Option<Part>) -> Result<()> {
 }
 
 fn test_examples() -> Result<()> {
-    build(&Vec::from_iter(all()?.into_iter().filter(|name| name != stamp::APP)))?;
+    // A case builds and tests `inspection`.
+    build(&Vec::from_iter(all()?.into_iter().filter(|name| name != stamp::APP && name != "inspection")))?;
     package::build()?;
     shell(repository(), "cargo test --locked --no-fail-fast --tests -- --ignored wasm_toolchain")
 }

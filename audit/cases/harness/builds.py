@@ -61,6 +61,24 @@ def example(name: str) -> Path:
     return cached(name, sources, build) / app
 
 
+def inspection() -> Path:
+    """apps/inspection, built, with random weights and ffmpeg's test picture. It lacks the JavaScript of its trial."""
+    app, sdk, unwanted = Path("apps/inspection"), Path("sdk/rust"), shutil.ignore_patterns("target", "assets", "*.wasm", "*.js")
+    patterns = "Cargo.*", "*.sh", "*.toml", "src/*", "trial/prepare.*"
+    sources = {path for part in (app, sdk) for pattern in patterns for path in (PROJECT / part).glob(pattern)}
+
+    def build(root: Path) -> None:
+        for part in app, sdk:
+            shutil.copytree(PROJECT / part, root / part, ignore=unwanted)
+        environment = os.environ | {"MODEL": "random", "FOOTAGE": "pattern"}
+        subprocess.run(["sh", "trial/prepare.sh"], cwd=root / app, env=environment, check=True)
+        for built in (root / app / "target").glob("*/"):
+            if built.name != "media":
+                shutil.rmtree(built)
+
+    return cached("inspection", sources, build) / app
+
+
 def quickjs(grants: str) -> None:
     """The SDK's script has a cache of its own."""
     environment = os.environ | {"XDG_CACHE_HOME": str(CACHE), "STATITE_GRANTS": grants}
@@ -72,6 +90,7 @@ def prepare(online: bool) -> None:
     """`online` adds what needs a package registry, which takes a minute the first time."""
     builds: list[Callable[[], object]] = []
     if online:
+        builds += [inspection]
         builds += [partial(example, name) for name in EXAMPLES] + [partial(quickjs, grants) for grants in QUICKJS_GRANTS]
     builds += [partial(library, source.stem) for source in FILES.glob("*.c")]
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
