@@ -71,6 +71,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Upgrading an app](upgrading-an-app.md) | An upgrade is one event in the log: the old version exports its data and the new one imports it |
 | [Large assets](large-assets.md) | They travel in parts of 4 MiB that are kept as bundles are, and each host holds them in memory once |
 | [Compiling ahead](compiling-ahead.md) | A host compiles an app before a session arrives, and keeps the code on its disk under its own key |
+| [A real app](a-real-app.md) | Video, vision and work orders as a user would write them, and what limits its libraries |
 | [Jobs](jobs.md) | Heavy work runs on the source alone, after its turn's commit, and only its result is logged |
 | [Live data](live-data.md) | Stale data is dropped in a queue before each reliable stream, and a client can join afresh after any absence |
 | [WASI commands](commands.md) | Asyncify makes a command resumable when it is bundled, so its call stack is part of its image |

@@ -36,6 +36,7 @@ Secrets are read on a thread of their own, with a limit of 2 s, because a reques
 ## The app's side
 - **A call's number is on the tape.** The limits count calls that only the ledger knows to be open, so a copy could not work them out. The state holds only the set of calls that await a result, which `hold_inputs` needs.
 - **An unknown call must be hard to forget,** since it holds up its service. In Rust the handler has to return whether later calls go ahead, and a module that calls but has no handler is rejected. Giving up automatically was rejected: a cancellation could then overtake its order.
+- **JavaScript has a last turn only if its manifest has `services` or `closing_time`.** The runtime first exported the handler for every app, but a close then waits 30 s longer for one whose service is down, although it never asked.
 - **The operator's headers win,** also over `X_Api_Key` for `X-Api-Key`, which many servers cannot tell apart.
 
 ## Left alone

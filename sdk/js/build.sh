@@ -22,9 +22,10 @@ fetch() {
 [ -n "${STATITE_GRANTS+set}" ] || STATITE_GRANTS=$(python3 -c 'import sys, tomllib
 manifest = tomllib.load(sys.stdin.buffer)
 grants = {**manifest.get("capabilities", {}), "workers": manifest.get("workers")}
+grants["closing_time"] = manifest.get("limits", {}).get("closing_time")
 print(*(name for name, value in grants.items() if value))' <statite.toml)
 grants=
-for capability in log probe service services timers workers; do
+for capability in closing_time log probe service services timers workers; do
     case " $STATITE_GRANTS " in *" $capability "*) grants="$grants -DGRANTS_$capability" ;; esac
 done
 

@@ -667,9 +667,12 @@ void statite_call_done(uint64_t call, int32_t status, size_t len) {
 }
 #endif
 
+/* A close may take longer for any module that exports this, so the manifest must ask for it. */
+#if defined(GRANTS_services) || defined(GRANTS_closing_time)
 void statite_closing(uint64_t within) {
     if (JS_ToBool(js, get("wantsClosing"))) turn("closing", 1, (JSValue[]){JS_NewFloat64(js, within)});
 }
+#endif
 
 void statite_answer(uint64_t effect, uint32_t status, size_t len) {
     JSValue body = answer_if_it_fits(len);

@@ -115,6 +115,27 @@ def a_close_gives_a_last_turn_and_names_unknown_calls() -> None:
     demand(server.paths() == ["/last/20", "/last/30", "/first"], f"the server got {server.paths()}")
 
 
+@case("services", seconds=20)
+def an_upgraded_app_is_told_again_and_a_restored_one_sends_nothing_again() -> None:
+    cluster, save = Cluster(), machine.new_directory("save")
+    server, client = serve(cluster)
+    client.send(order("/status/502"), order("/held"))
+    need(statuses(client, 1) == [UNKNOWN], f"the app got {results(client)}")
+    cluster.operate("session", "upgrade", "orders", "--app", orders.app("memory_mib = 32"))
+    demand([each[:2] for each in results(client, 2)] == [(1, UNKNOWN)] * 2, f"after the upgrade: {results(client)}")
+    client.send(give_up(1))
+    wait_for(lambda: "/held" in server.paths(), "the second call to arrive")
+    cluster.operate("session", "save", "orders", "--out", save)
+    cluster.operate("session", "close", "orders", "--force")
+    said = json.loads(cluster.operate("session", "restore", "copy", "--from", save, "--json"))
+    demand(said["unknown_calls"] == [2], f"the restore said {said}")
+    client = cluster.client("copy")
+    demand([each[:2] for each in results(client, 1)] == [(2, UNKNOWN)], f"after the restore: {results(client)}")
+    client.send(give_up(2), order("/new"))
+    demand(results(client, 2)[1][:2] == (3, 201), f"after the restore: {results(client)}")
+    demand(server.paths() == ["/status/502", "/held", "/new"], f"the server got {server.paths()}")
+
+
 @case("services", seconds=20, memory_gib=2)
 def a_photograph_of_8_mib_fits_and_text_stays_text() -> None:
     server, client = serve(Cluster(), "headers.X-Tenant = '7'")

@@ -12,6 +12,7 @@ pub fn build(project: &Path) -> miette::Result<()> {
     let mut grants: Vec<_> =
         manifest.capabilities.granted().map(|capability| capability.to_string()).collect();
     grants.extend((!manifest.workers.is_empty()).then(|| "workers".into()));
+    grants.extend(manifest.limits.closing_time.map(|_| "closing_time".into()));
     let shell = Command::new("sh")
         .args(["-c", &command])
         .env("STATITE_GRANTS", grants.join(" "))

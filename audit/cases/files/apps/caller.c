@@ -37,6 +37,9 @@ void statite_call_done(uint64_t call, int32_t status, size_t len) {
     statite_broadcast(text, used + statite_payload(text + used, len));
 }
 
+void statite_export(void) {}
+void statite_import(size_t len) {}
+
 void statite_closing(uint64_t within) {
     snprintf(text, sizeof text, "/last/%" PRIu64, within / 1000000000);
     call("POST", text, 0, 2, "-");

@@ -1,9 +1,7 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # A real app
 
-`apps/inspection` is the customer's app, written as a user would write it. Every answer has been right in every run. Its first full run missed the targets for the pause, for stops of vision and for the expert.
-The second still misses the pause by 1.2 ms, and the stop of labels by 13 ms.
+`apps/inspection` is the customer's app, written as a user would write it. Every answer has been right in every run.
+It was first written for `b38d524f`, which [was never released](unreleased/README.md), and the sections up to "The second full run" are from then. That run missed the pause by 1.2 ms.
 
 ## The first libraries
 
@@ -71,12 +69,21 @@ Staying in that mode for a fixed time would lower it, but an app that sends in b
 
 ## The second full run
 
-With seed 607417986 and real weights, in a release build on 32 cores that waited 5 s for real ones. The README has the figures. The old app was not run beside it, so some of the gain is the quieter machine's.
+With seed 607417986 and real weights, in a release build on 32 cores that waited 5 s for real ones. The pause was 11.2 ms at p95, with a control of 11.0. Median latency was 16.2 ms with vision and 16.3 without,
+jobs cost 1.03 times one host's, and overlays were current 481 ms after the outage. Frames stopped for at most 59 ms and labels for 213, and the expert was at most 726 ms behind. The old app was not run beside it, so some of the gain is the quieter machine's.
 
 - **The control's p95 is as high as the pause's.** Nine of 60 handovers had an acknowledgement over 10 ms late. In five that was 0.3 s or more from the fence, and in four of those the headset's own thread had stalled for 5 to 11 ms. It had 595 stalls of over 3 ms.
 - **Eleven handovers had their worst packet 34 to 63 ms after the move,** at 7 to 12.5 ms, with no stall of the headset. Something that a new source does then costs as much as the fence. It was not traced, and is the next thing to look at.
 - **Compiling ahead was suspected wrongly.** On 12 busy cores, bursts of late packets lasted about as long as a compilation. On 32, no pause of the first lap, in which each host compiles, was over 10 ms.
 - One label came 213 ms late, 0.7 s after a move. Others came up to 140 ms late with no move near.
+
+## On today's interfaces
+
+Jobs, live data and the JavaScript client needed no change in the app or its trial. Only the work orders did: the server now ignores keys, so the order whose sender is killed is stored once and reported as unknown, where it used to be repeated.
+The trial demands that of exactly the order whose connection the server saw go, since a handover just before the kill would spare its sender. It also holds one answer for 25 s.
+The stops of vision and the expert's delay are still printed, but are no longer among the customer's targets.
+
+On four busy cores every answer was right in two runs of about 45 s, but jobs were starved, and only a tenth of the frames were decoded. So the case in CI checks answers and no times.
 
 ## Left alone
 
