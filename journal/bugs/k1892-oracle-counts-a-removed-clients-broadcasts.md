@@ -18,3 +18,10 @@ That was only half of the second seed, which then owed 21 outputs. Its client be
 
 ## Test
 `the_oracle_gives_a_removed_client_no_broadcasts` runs both seeds.
+
+## Is the changed oracle as strict?
+A model that had not written it read the change, and ran nothing. It is.
+
+- A client is owed no outputs only after an entry has removed it. One that is told of a removal that was not due still fails `judge_reason`.
+- Both marks are cleared when the client joins again, so a close is checked for it from then on.
+- The test that was expected to panic now demands that its seed passes, and has the second seed too.

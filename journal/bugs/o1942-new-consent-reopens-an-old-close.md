@@ -28,3 +28,13 @@ Their conversion dropped the list of consents that `bf8c219` kept. Ending both w
 ## Test
 `it_stands_against_backups_that_the_earlier_release_had_only_started` was expected to fail, and passes. The model `converted_closes` has the flaws `LaterConsentCounts` and `EarlierConsentIsForgotten`.
 `audit/cases/run O915` shows that a true reopening still stands, on directories that `bf8c219` wrote. The bug itself was not shown on real processes.
+
+## A second reading
+A model that had not written the fix read it, the argument and the earlier releases' code, and ran nothing.
+
+**The argument holds, and covers one more history than it names.** `bf8c219` listed its consents among a crew's gaps, and later conversions drop those. What is left is a recovery's term and the latest consent.
+Nor does that term say which release drew it: `3b93b6a9` drew as low a one at a site without stations. So the close is also undone if that release both started the backups, before there were stations, and accepted their loss.
+The model has a single earlier release, and so shows neither history.
+
+**The changed tests are as strict.** The model now always allows backups that were only started, which it used to leave to a test that was expected to fail. The flaw `NewRecoveryLooksOld` went with its rule, and `LaterConsentCounts` breaks the same property.
+`entries_of_versions_4_and_5_are_read_as_they_are` still compares every stored byte, and also demands that the added field is the old consent.

@@ -18,3 +18,9 @@ Have the headset's station hold the message, and ask the other over the site's n
 
 ## Test
 `audit/cases/run T1403`. The round trip alone is over the limit, so it fails on any machine. Two stories in `fence.rs` test the handover.
+
+## Is the story as strict as the case?
+A model that had written neither compared `at_a_station_no_input_waits_for_more_than_two_round_trips` with the case, which is now advisory. **It is not.**
+
+The story is stricter about the path: it allows no third round trip to any input, where the case judged a median. But its syncs and threads take no real time, and it allows 6 ms of steps.
+So nothing that decides a run now checks the limit of 3 ms. The case's demand is unchanged, and this bug is open until that passes on a quiet machine.
