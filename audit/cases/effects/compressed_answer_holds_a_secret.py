@@ -6,7 +6,7 @@ Trigger: the server repeats the secret in a compressed body, and names the encod
 import gzip
 from typing import Any
 
-from harness import Cluster, case, demand, expected_to_fail, need, orders, wait
+from harness import Cluster, case, demand, need, orders, wait
 from harness.orders import TOKEN, Handler, Orders, order
 
 
@@ -34,7 +34,6 @@ def answer_after(other_headers: int) -> None:
 
 
 @case("S2080")
-@expected_to_fail("the app was given the secret")
 def after_64_headers() -> None:
     answer_after(64)
 

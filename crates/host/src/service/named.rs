@@ -14,7 +14,7 @@ use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, Body};
 
 use super::secret::{Secret, SecretFile};
-use super::{answer, gate, http};
+use super::{answer, gate, http, trim};
 
 /// For finding the address, and again for connecting.
 const CONNECT_TIME: Duration = Duration::from_secs(10);
@@ -97,7 +97,7 @@ fn read_answer(mut response: Response<Body>, secret: Option<&Secret>) -> Request
     let (margin, mut body) = (secret.map_or(0, Secret::longest_echo), Vec::new());
     let has_broken_off = answer::read_at_most(MAX_PAYLOAD + 1 + margin, &mut response, &mut body).is_err();
     secret.inspect(|secret| _ = secret.mask(&mut body));
-    let is_compressed = response.headers().get_all("content-encoding").iter().any(|it| it != "identity");
+    let is_compressed = response.headers().contains_key(trim::COMPRESSED);
     let kept = match secret {
         // The secret could not be found in it.
         Some(_) if is_compressed => 0,

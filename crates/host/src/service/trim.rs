@@ -16,6 +16,8 @@ const NEEDED_HEADERS: [&str; 5] = ["age", "connection", "date", "retry-after", "
 pub(super) const UNKNOWN_LENGTH: &str = "statite-unknown-length";
 /// Names each transfer coding other than `chunked`, which is the only one that the HTTP client takes.
 pub(super) const CODING: &str = "statite-transfer-coding";
+/// Says that the head named a `content-encoding`, whether or not that header was kept.
+pub(super) const COMPRESSED: &str = "statite-compressed";
 /// How many others are kept for an app that calls a named service. The HTTP client takes 128 in all.
 const MOST_HEADERS: usize = 64;
 /// The rest of a longer line is dropped.
@@ -102,6 +104,7 @@ struct Answer {
     seen: BTreeSet<String>,
     /// At most two of the transfer codings other than `chunked`.
     codings: Vec<String>,
+    is_compressed: bool,
     /// The bytes that are left for headers which only the app reads, and how many of those have been kept.
     header_room: usize,
     other_headers: usize,
@@ -176,7 +179,7 @@ impl Answer {
                 let mut words = upper.split_once("HTTP/")?.1.split_ascii_whitespace();
                 let (version, status) = (words.next()?, words.next()?);
                 self.part = Part::Headers { is_interim: status.starts_with('1'), is_chunked: false };
-                (self.lengths, self.seen, self.codings) = Default::default();
+                (self.lengths, self.seen, self.codings, self.is_compressed) = Default::default();
                 // A later version is to be read as the latest that is known, and some servers send chunks under 1.0.
                 let closes = if version == "1.0" { "\r\nconnection: close" } else { "" };
                 return Some(format!("HTTP/1.1 {status} {closes}"));
@@ -190,6 +193,7 @@ impl Answer {
                     [Some(length)] => format!("content-length: {length}\r\n"),
                     _ => format!("{UNKNOWN_LENGTH}: 1\r\n"),
                 };
+                let framing = if self.is_compressed { format!("{framing}{COMPRESSED}: 1\r\n") } else { framing };
                 return Some(
                     self.codings.iter().fold(framing, |head, coding| format!("{head}{CODING}: {coding}\r\n")),
                 );
@@ -206,6 +210,7 @@ impl Answer {
                     self.lengths = self.lengths.iter().copied().take(2).collect();
                     return None;
                 }
+                self.is_compressed |= name == "content-encoding" && !value.trim().eq_ignore_ascii_case("identity");
                 if name != "transfer-encoding" {
                     let is_kept = match NEEDED_HEADERS.contains(&&*name) {
                         true => !self.is_line_cut && self.seen.insert(name.clone()),

@@ -123,6 +123,7 @@ fn no_part_of_an_echoed_secret_reaches_the_app() {
         format!("HTTP/1.1 400 \r\nX-Got: {long}{TOKEN}\r\nDate: {long} {TOKEN}\r\n\r\n{padding}{TOKEN}"),
         format!("HTTP/1.1 400 \r\nContent-Length: 99\r\n\r\n{}", &TOKEN[..8]),
         "HTTP/1.1 400 \r\nContent-Encoding: br\r\n\r\ns3cret".into(),
+        format!("HTTP/1.1 400 \r\n{}Content-Encoding: br\r\n\r\ns3cret", "A: b\r\n".repeat(64)),
     ] {
         let answer = answer_to(&sent);
         assert!(answer.status == 400 && !format!("{answer:?}").contains("s3cret"), "{:.80}", sent);
