@@ -51,6 +51,18 @@ Three sessions of `farm.toml` at a twentieth of their input, under a sky eight t
 
 The four cores were nearly full, so this overstates what a half-idle machine gains.
 
+**On a quiet machine that keeps its memory they gain little.** Huge pages come quickly there, so nearly all bases still got them. In one pair of runs of the whole farm for 100 s, without and with small pages, the pause was 11.1 and 9.0 ms at p95, and the control 10.5 and 11.0.
+Of the 20 worst stalls, 19 were the disk: every sync of every process took 3 to 8 ms, for about 20 ms. Some came before any base had moved.
+
+## The log's cleaner
+
+That sent me to the other large requests, which are the cleaner's. Both of these were found by reading.
+
+- **Every 10 s it read a segment to check it,** as 16 pieces with no rest between. Each of a sync's three trips to the disk would wait behind one. It now rests, as it does for its writes.
+- **Every second it compared each segment's path with each file's.** That is quadratic, so it grows with the log, and a trace had shown the cleaner running for 4 ms unbroken. It now uses a set, and has long slices.
+
+A new segment is filled with blanks before it is used, so a growing log is written twice. [One sync for each commit](one-sync.md) needs that, and it stays.
+
 ## Causes that were looked at
 
 | Suspect | Found |
