@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::{Aligned, Disk, File};
 
 /// The most that one background read or write asks of the disk.
-pub(crate) const PIECE: usize = 64 << 10;
+pub(crate) const PIECE: usize = 256 << 10;
 // Direct I/O needs every piece to start on a sector boundary.
 const _: () = assert!(PIECE.is_multiple_of(super::ALIGNMENT));
 /// The disk flushes unsynced pieces from its cache all at once, which delays some log's sync. But each sync is a
