@@ -16,9 +16,11 @@ use super::{Aligned, Disk, File};
 pub(crate) const PIECE: usize = 256 << 10;
 // Direct I/O needs every piece to start on a sector boundary.
 const _: () = assert!(PIECE.is_multiple_of(super::ALIGNMENT));
-/// The disk flushes unsynced pieces from its cache all at once, which delays some log's sync. But each sync is a
-/// flush and up to three writes of metadata, which logs wait behind too.
-const MOST_UNSYNCED: u64 = 2 << 20;
+/// The disk flushes unsynced pieces from its cache all at once, which delays some log's sync. So every piece is
+/// synced, unless syncs are slow: then one sync covers one piece for each `SYNC_PER_PIECE` that it takes, up to
+/// `MOST_UNSYNCED`.
+const SYNC_PER_PIECE: Duration = Duration::from_micros(400);
+const MOST_UNSYNCED: u32 = 8;
 /// How much is freed at a time.
 const SLICE: u64 = 512 << 10;
 const LONGEST_BACKOFF: Duration = Duration::from_millis(20);
@@ -133,6 +135,9 @@ pub(crate) struct Draft {
     urgency: Urgency,
     piece: Aligned,
     written: u64,
+    /// How many pieces have been written since the last sync.
+    unsynced: u32,
+    quickest_sync: Option<Duration>,
 }
 
 impl Draft {
@@ -155,7 +160,16 @@ impl Draft {
 
     /// Overwrites a file that has a draft's name.
     pub fn over(file: Box<dyn File>, path: PathBuf, pacer: WritePacer, urgency: Urgency) -> Self {
-        Self { path, file, pacer, urgency, piece: Aligned::default(), written: 0 }
+        Self {
+            path,
+            file,
+            pacer,
+            urgency,
+            piece: Aligned::default(),
+            written: 0,
+            unsynced: 0,
+            quickest_sync: None,
+        }
     }
 
     /// Gives the file its real name. After any crash, that name is either absent or complete.
@@ -174,8 +188,14 @@ impl Draft {
     fn write_piece(&mut self) -> io::Result<()> {
         let outcome = self.pacer.in_turn(&self.urgency, self.piece.len(), || {
             self.file.write_at(self.written, &self.piece)?;
-            if (self.written + self.piece.len() as u64).is_multiple_of(MOST_UNSYNCED) {
+            self.unsynced += 1;
+            let sync_is_slow =
+                self.quickest_sync.is_some_and(|sync| sync > SYNC_PER_PIECE * (self.unsynced + 1));
+            if !sync_is_slow || self.unsynced == MOST_UNSYNCED {
+                let began = Instant::now();
                 self.file.sync()?;
+                self.quickest_sync = self.quickest_sync.into_iter().chain([began.elapsed()]).min();
+                self.unsynced = 0;
             }
             io::Result::Ok(())
         });
