@@ -1,6 +1,7 @@
 # What bases add to the tail
 
 A base is now cut and loaded into small pages wherever a huge one is slow to come. On four busy cores, threads on a client's path then waited behind a base's threads a tenth as often.
+That helps on virtual machines that hand memory back. It did not shorten the farm's control on one that keeps it.
 
 ## The problem
 
@@ -56,7 +57,7 @@ Of the 20 worst stalls, 19 were the disk: every sync of every process took 3 to 
 
 ## The log's cleaner
 
-That sent me to the other large requests, which are the cleaner's. Both of these were found by reading.
+That sent me to the other large requests, which are the cleaner's. Both of these were found by reading, and **neither was timed by itself**.
 
 - **Every 10 s it read a segment to check it,** as 16 pieces with no rest between. Each of a sync's three trips to the disk would wait behind one. It now rests, as it does for its writes.
 - **Every second it compared each segment's path with each file's.** That is quadratic, so it grows with the log, and a trace had shown the cleaner running for 4 ms unbroken. It now uses a set, and has long slices.
@@ -93,4 +94,10 @@ On a fresh file each piece's sync also wrote 1.7 blocks of metadata. A small pro
 | A fresh file, every 256 KiB | 0.28, 0.84 | 2.6 |
 | The same, every 2 MiB | 0.25, 0.77 | 1.2 |
 
-That is 0.3 ms at most, and [an earlier trial](a-scrapyard.md#syncing-each-piece) on another disk went the other way, by 0.5. So nothing was changed.
+That is 0.3 ms at most, and [an earlier trial](a-scrapyard.md#syncing-each-piece) on another disk went the other way, by 0.5.
+On the farm, on a quiet machine, syncing every 2 MiB (`223d837a`) gained nothing: the control's p95 was 11.5 and 9.2 ms, against 7.9 and 7.8. It was reverted, as were pieces of 64 KiB (`a10ea14a`), which were never timed there.
+
+## What is left
+
+**On a machine that keeps its memory, the farm's tail is not explained by bases.** With marks on the way, putting bases in memory took 0.25 ms off the median, and putting everything there took 2.5. The control's p95 was then still 8.6 ms.
+The slow syncs that were traced last had no read among them. Every request took 2.4 times as long as usual, and one write of 256 KiB took 4.4 ms. So the device itself slows down, under 25,000 requests a second, of which bases and blanks are 900.
