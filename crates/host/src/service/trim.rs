@@ -193,7 +193,8 @@ impl Answer {
                     [Some(length)] => format!("content-length: {length}\r\n"),
                     _ => format!("{UNKNOWN_LENGTH}: 1\r\n"),
                 };
-                let framing = if self.is_compressed { format!("{framing}{COMPRESSED}: 1\r\n") } else { framing };
+                let framing =
+                    if self.is_compressed { format!("{framing}{COMPRESSED}: 1\r\n") } else { framing };
                 return Some(
                     self.codings.iter().fold(framing, |head, coding| format!("{head}{CODING}: {coding}\r\n")),
                 );
@@ -210,7 +211,8 @@ impl Answer {
                     self.lengths = self.lengths.iter().copied().take(2).collect();
                     return None;
                 }
-                self.is_compressed |= name == "content-encoding" && !value.trim().eq_ignore_ascii_case("identity");
+                self.is_compressed |=
+                    name == "content-encoding" && !value.trim().eq_ignore_ascii_case("identity");
                 if name != "transfer-encoding" {
                     let is_kept = match NEEDED_HEADERS.contains(&&*name) {
                         true => !self.is_line_cut && self.seen.insert(name.clone()),
