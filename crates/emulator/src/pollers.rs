@@ -9,13 +9,14 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use rustix::thread::{CpuSet, sched_setaffinity};
 
-use crate::clock::{MICROSECOND, Nanos};
+use crate::clock::{MILLISECOND, Nanos};
 use crate::port::Inbox;
 use crate::shared::Shared;
 use crate::worker::Worker;
 
-/// A polling thread that has not been idle for this long wakes a spare one.
-const BEHIND: Nanos = 700 * MICROSECOND;
+/// A polling thread that has not been idle for this long wakes a spare one. That has no core of its own, and holds up a
+/// socket if it is preempted, so an ordinary tick's packets must not wake it.
+const BEHIND: Nanos = 5 * MILLISECOND;
 /// How often a spare thread checks whether it should stop.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 
