@@ -14,7 +14,6 @@ use crate::clock::Clock;
 use crate::departures::Departure;
 use crate::gateway::Gateways;
 use crate::link::Links;
-use crate::pollers::Pollers;
 use crate::port::{self, Port};
 use crate::routes::Routes;
 use crate::rule::Rules;
@@ -85,21 +84,13 @@ impl Emulator {
             trunk = Port::on(address, local.len()).map_err(|source| Error::Trunk { address, source })?;
             self.ports.push(address.port());
         }
-        let new = |(index, local)| Worker::new(self.shared.clone(), lane, index, local, trunk.pop());
-        let workers: Vec<_> = local.into_iter().enumerate().map(new).collect();
-        let mut names = (0..workers.len()).map(|index| format!("relay-{lane:?}-{index}").to_lowercase());
-        let mut cores = self.shared.settings.live_cores.clone();
-        if lane != Lane::Live || cores.is_empty() {
-            return names.zip(workers).try_for_each(|(name, worker)| self.spawn(name, |_| worker.run()));
+        for (index, local) in local.into_iter().enumerate() {
+            let worker = Worker::new(self.shared.clone(), lane, index, local, trunk.pop());
+            let name = format!("relay-{lane:?}-{index}").to_lowercase();
+            let core = self.shared.settings.live_cores.get(index).copied().filter(|_| lane == Lane::Live);
+            self.spawn(name, move |_| worker.run(core))?;
         }
-        let pollers = Arc::new(Pollers::new(workers));
-        names.try_for_each(|name| {
-            let (pollers, core) = (pollers.clone(), cores.pop());
-            self.spawn(name, move |shared| match core {
-                Some(core) => pollers.poll_on(core, shared),
-                None => pollers.stand_by(shared),
-            })
-        })
+        Ok(())
     }
 
     pub fn addresses(&self) -> Addresses {

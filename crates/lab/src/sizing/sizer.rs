@@ -157,8 +157,7 @@ impl Sizer<'_> {
     }
 
     fn polling_cores(&self) -> Option<usize> {
-        let cores::Threads { relay, load, .. } =
-            cores::polling_threads(self.scenario, self.plans, self.machine?.cores as usize)?;
+        let (relay, load) = cores::polling_threads(self.scenario, self.plans, self.machine?.cores as usize)?;
 
         // One more keeps the disk's core awake.
         Some(relay + load + 1)
