@@ -2,8 +2,10 @@
 Without that link they come by way of the source. Either way each comes once, and nobody is refused."""
 
 import json
+import signal
 import socket
 import threading
+import time
 from typing import Any
 
 from harness import Cluster, apps, case, demand, need, still_sky, wait, wait_for
@@ -11,7 +13,8 @@ from harness.clients import Client
 
 OWN, OTHER = "farm/1", "farm/2"
 LINK_PORT, CABLE_PORT = 7410, 7420
-ENOUGH = 50
+# A station that releases nothing is sent messages only a few times a second.
+ENOUGH = {"released": 50, "dropped": 10}
 
 
 class Cable:
@@ -52,7 +55,7 @@ def link_becomes(cluster: Cluster, state: str) -> bool:
 
 def rises(cluster: Cluster, what: str) -> bool:
     before = count(cluster, what)
-    return bool(wait(lambda: count(cluster, what) >= before + ENOUGH, 20, 0.1))
+    return bool(wait(lambda: count(cluster, what) >= before + ENOUGH[what], 20, 0.1))
 
 
 def stream(cluster: Cluster) -> Client:
@@ -85,6 +88,8 @@ def outputs_take_the_short_path_with_nothing_set_up() -> None:
     client = stream(cluster)
     demand(link_becomes(cluster, "up"), f"the stations have not found each other: {row(cluster)}")
     demand(rises(cluster, "released"), f"the station releases nothing: {row(cluster)}")
+    counted = lambda name: sum(cluster.metric(host, f"statite_messages_{name}_total") for host in cluster.hosts)
+    demand(0 < counted("released") <= counted("sent_ahead"), "the hosts do not count that")
     cluster.stations.restart(OTHER)
     demand(link_becomes(cluster, "up"), f"the link has not followed a restart: {row(cluster)}")
     demand(wait(lambda: row(cluster, OTHER)["links"][0]["state"] == "up", 15, 0.1), f"{row(cluster, OTHER)}")
@@ -117,12 +122,12 @@ def one_station_serves_while_the_other_is_dead() -> None:
 
 @case("stations", seconds=15)
 def a_station_that_restarts_while_it_holds_loses_nothing() -> None:
-    cluster, cable, client = with_a_cable()
-    cable.is_cut = True
-    need(rises(cluster, "dropped"), "the station holds nothing")
-    # Every message is now held for as long as it may be, and a new one comes every 10 ms.
+    cluster, _, client = with_a_cable()
+    # Until the source calls the other station late, every message is held. A new one comes every 10 ms.
+    cluster.stations.signal(signal.SIGSTOP, OTHER)
+    time.sleep(0.04)
     cluster.stations.kill(OWN)
-    cable.is_cut = False
+    cluster.stations.signal(signal.SIGCONT, OTHER)
     cluster.stations.start(OWN)
     demand(rises(cluster, "released"), f"the station releases nothing after its restart: {row(cluster)}")
     demand_each_output_once(client)
