@@ -12,6 +12,10 @@ use crate::witness::Witness;
 
 /// A file is replaced once it is this much longer than twice its sessions' latest records.
 const SLACK_BYTES: u64 = 2 << 20;
+/// The same for the file that a start makes. That one has no room, so a busy station soon leaves it.
+const FIRST_SLACK_BYTES: u64 = 256 << 10;
+/// What may be appended while the next file is being made.
+const MARGIN_BYTES: u64 = 64 << 10;
 
 pub(crate) fn run(witness: &Witness, directory: &Directory) {
     // After a failed sync the kernel may have dropped the pages, so a later one that succeeds would prove nothing.
@@ -24,15 +28,15 @@ fn keep_syncing<'a>(
     scope: &'a Scope<'a, '_>,
 ) -> Result<(), StationError> {
     let (mut live_bytes, mut is_making_next) = (witness.written().0.length, false);
-    let (made, next) = mpsc::channel();
+    let (mut slack, (made, next)) = (FIRST_SLACK_BYTES, mpsc::channel());
     while witness.wait_until_sync_is_due() {
         let file = sync(witness)?;
         if let Ok(new) = next.try_recv() {
-            (live_bytes, is_making_next) = (compact(witness, directory, new?)?, false);
-        } else if file.length > 2 * live_bytes + SLACK_BYTES && !is_making_next {
-            let made = made.clone();
+            (live_bytes, slack, is_making_next) = (compact(witness, directory, new?)?, SLACK_BYTES, false);
+        } else if file.length > 2 * live_bytes + slack && !is_making_next {
+            let (made, room) = (made.clone(), 2 * live_bytes + SLACK_BYTES + MARGIN_BYTES);
             let make = move || {
-                let _ = made.send(RecordFile::create(directory, file.number));
+                let _ = made.send(RecordFile::create(directory, file.number, room));
                 witness.ask_for_sync();
             };
             let thread = thread::Builder::new().name("station-next".into());

@@ -36,6 +36,10 @@ impl FaultRunner<'_> {
     pub(super) fn harm_stations_disks(&self, kind: Kind, victim: &Victim, random: &mut impl Rng) -> Outcome {
         match kind {
             Kind::Kill { disk } => {
+                // Otherwise a flipped bit would mostly fall in room that has no records yet.
+                if disk == DiskAfterKill::CorruptLog {
+                    self.harm_stations_disks(Kind::PowerLoss {}, victim, random)?;
+                }
                 damage(self.stations(victim).map(|it| &it.disk), disk, random)?;
                 // As the operator does who has replaced a disk.
                 self.stations(victim).filter(|_| disk == DiskAfterKill::Emptied).try_for_each(|station| {

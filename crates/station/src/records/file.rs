@@ -12,6 +12,8 @@ use super::{EXTENSION, SPARE};
 use crate::directory::Directory;
 use crate::error::{StationError, at};
 
+const BLANK_PAGE: [u8; 4096] = [0; 4096];
+
 /// A clone stands for what had been appended when it was made, which another thread can then sync.
 #[derive(Clone)]
 pub(crate) struct RecordFile {
@@ -24,7 +26,9 @@ pub(crate) struct RecordFile {
 impl RecordFile {
     /// The file appears with its header or not at all. It is written over the spare, if there is one, whose frames are
     /// not valid under another number.
-    pub fn create(directory: &Directory, last_number: u64) -> Result<Self, StationError> {
+    ///
+    /// Its first `room` bytes are written in advance. A sync within those has no size or block map to write.
+    pub fn create(directory: &Directory, last_number: u64, room: u64) -> Result<Self, StationError> {
         let number = format::number_after(last_number);
         let path = directory.path.join(format!("{number:016x}.{EXTENSION}"));
         let mut header = format::header(HEADER_BYTES as u64);
@@ -34,7 +38,14 @@ impl RecordFile {
         directory.sync()?;
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&spare);
         let file = file.map_err(at(&spare))?;
-        file.write_all_at(&header, 0).and_then(|()| file.sync_all()).map_err(at(&spare))?;
+        let prepare = || {
+            // One large write would leave large pages in the cache, which make each small sync slower.
+            let mut new_pages = (file.metadata()?.len()..room).step_by(BLANK_PAGE.len());
+            new_pages.try_for_each(|offset| file.write_all_at(&BLANK_PAGE, offset))?;
+            file.write_all_at(&header, 0)?;
+            file.sync_all()
+        };
+        prepare().map_err(at(&spare))?;
         fs::rename(&spare, &path).map_err(at(&path))?;
         directory.sync()?;
         Ok(Self { number, length: HEADER_BYTES as u64, path: path.into(), file: file.into() })

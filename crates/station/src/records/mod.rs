@@ -66,7 +66,7 @@ pub(crate) fn open(
 
     // It may have bad sectors, or be a backup's file under a second name.
     directory.set_flag(SPARE, false)?;
-    let mut file = RecordFile::create(directory, files.last().map_or(0, |&(number, _)| number))?;
+    let mut file = RecordFile::create(directory, files.last().map_or(0, |&(number, _)| number), 0)?;
     file.append(&records, Vec::new())?;
     file.sync()?;
     remove_before(directory, &file)?;

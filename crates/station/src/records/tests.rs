@@ -187,11 +187,33 @@ fn a_file_that_is_written_over_an_earlier_one_has_none_of_its_records() {
     first.sync().unwrap();
     let (number, length) = (first.number, first.length);
     first.keep_as_spare(&directory).unwrap();
-    let mut next = RecordFile::create(&directory, number).unwrap();
+    let mut next = RecordFile::create(&directory, number, 0).unwrap();
     next.append(&Records::from([record(1, 5)]), Vec::new()).unwrap();
     next.sync().unwrap();
     drop(directory);
     assert_eq!(fs::metadata(disk.only_file()).unwrap().len(), length);
     let (records, _, is_reported) = disk.start().unwrap();
     assert_eq!((records, is_reported), ([record(1, 5)].into(), false));
+}
+
+#[test]
+fn room_that_was_written_in_advance_is_no_damage_and_hides_none() {
+    for is_cut_short in [false, true] {
+        let disk = Disk::new();
+        let (first, directory) = (disk.start().unwrap().1, disk.claim("farm/1").unwrap());
+        let number = first.number;
+        first.keep_as_spare(&directory).unwrap();
+        let mut next = RecordFile::create(&directory, number, 1 << 16).unwrap();
+        next.append(&Records::from([record(1, 5)]), Vec::new()).unwrap();
+        next.sync().unwrap();
+        drop(directory);
+        let mut bytes = fs::read(disk.only_file()).unwrap();
+        assert_eq!(bytes.len(), 1 << 16);
+        if is_cut_short {
+            bytes[HEADER_BYTES..].fill(0);
+            fs::write(disk.only_file(), bytes).unwrap();
+        }
+        let (records, _, is_reported) = disk.start().unwrap();
+        assert_eq!((records.is_empty(), is_reported), (is_cut_short, is_cut_short));
+    }
 }
