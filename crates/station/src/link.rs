@@ -117,7 +117,7 @@ impl SiteLink {
         // This sends nothing. The kernel only says which of this machine's addresses it would use.
         let route = UdpSocket::bind((own.ip(), 0)).ok()?;
         let local = route.connect(host).and_then(|()| route.local_addr()).map_or(own.ip(), |it| it.ip());
-        Some(SocketAddr::new(local.to_canonical(), own.port()))
+        (!local.is_unspecified()).then(|| SocketAddr::new(local.to_canonical(), own.port()))
     }
 
     /// A station has given its address. A new one is called without waiting for the next attempt.
