@@ -63,19 +63,23 @@ def in_place_of_one_that_is_gone():
 
 @case("stations", seconds=15)
 def a_headset_at_a_station_waits_for_one_note():
-    """Only the stations are far from the hosts. Every client waits for one note, which both stations are sent at once."""
+    """Only the stations are far from the hosts. Every client waits for one note, which both stations are sent at once.
+    A headset's outputs travel with that note."""
     cluster, trip_s = Cluster(start=False, has_network=True), 0.3
     cluster.stations.join_network()
     cluster.start(*cluster.hosts, "t0")
     session, plain = cluster.serve("notes", apps.notes())
     own = cluster.client(session, 1, terminal="farm/2")
     own.must_be_served()
-    cluster.network.impose([(FIRST_HOST + host, FIRST_STATION + n) for host in cluster.hosts for n in (0, 1)], hold_s=trip_s)
 
-    def trips(client):
+    def trips(client, trip_s=trip_s):
         began = time.time()
         client.must_be_served()
         return int((time.time() - began) / trip_s)
 
+    # Too short a delay for the source to go on without that station.
+    cluster.network.impose([(FIRST_HOST + host, FIRST_STATION) for host in cluster.hosts], hold_s=0.04)
+    demand(min(trips(own, 0.04) for _ in range(5)) >= 1, "a headset was answered before the other station had a note")
+    cluster.network.impose([(FIRST_HOST + host, FIRST_STATION + n) for host in cluster.hosts for n in (0, 1)], hold_s=trip_s)
     demand(min(trips(plain) for _ in range(5)) >= 1, "a terminal's client was answered before any station had a note")
-    demand(min(trips(own) for _ in range(5)) == 2, "a station's headset did not wait for exactly one note")
+    demand(min(trips(own) for _ in range(5)) == 1, "a station's headset did not wait for exactly one note")

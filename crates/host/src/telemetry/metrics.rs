@@ -125,7 +125,11 @@ impl Metrics {
             ("service_calls", "Calls to apps' outside services", &self.calls),
             ("service_calls_failed", "Calls that had to be made again", &self.failed_calls),
             ("messages_malformed", "Messages that could not be decoded", &self.malformed),
-            ("messages_sent_ahead", "Messages sent to a client's station, to be held there", &self.sent_ahead),
+            (
+                "messages_sent_ahead",
+                "Messages sent to a client's station, to be held there",
+                &self.sent_ahead,
+            ),
             ("messages_released", "Those of them that the station has reported as released", &self.released),
             ("messages_unsent", "Messages dropped for want of a connection, room or time", &self.unsent),
             (
