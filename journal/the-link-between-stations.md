@@ -45,10 +45,12 @@ Replacing the file was worse. The thread that syncs made the new one (0.8 to 1.6
 Now another thread makes the next file at its full size, and it does so by writing over the last but one. A frame's checksum already included its file's number, so old frames are not valid there. Nothing is deleted.
 The first attempt only reused files, and so gained nothing for the first 4 MiB. Filling a file at each start would slow every start, so the first file is left after 256 KiB instead.
 
+The gain of that on the farm was not timed by itself.
+
 **Not explained:** the prototype's single holds of 170 to 340 ms. Deleting a file behind the freeing of a base fits, but that was not reproduced. A hold now ends after 50 ms, though the output then still waits for the sync.
 
 **Left alone:**
-- The header is written with each sync, which is one of its two writes. Writing it less often would spare a request, but after a power cut more lost frames would pass for a torn write, and not for damage.
+- The header is written with each sync, which is one of its two writes. Writing it less often would spare a request, but after a power cut more lost frames would pass for a torn write, and not for damage. Its cost on a busy farm was not measured.
 - Frames are written under the lock. That took 0.01 ms at the median and 0.16 at p99.9.
 
 ## In the lab
@@ -60,3 +62,4 @@ A relay thread that has no core of its own may sleep for 0.25 ms without watchin
 
 - **A station aborted when the other restarted.** A host closes all of a station's connections with its first, since lanes cannot move between them. On the link that also closed the new connection, which was then closed again. The case that restarts a station found it. The link now treats its peer as a host treats a host.
 - **The first cases waited for 50 dropped messages.** Once a source tried a station that releases nothing only every 300 ms, that took 15 of their 20 s, and the station that was killed probably held nothing. They now wait for 10, and freeze the other station before the kill.
+- **An old case demanded two delayed trips of a station's headset,** and now got one. One trip would also be the result of not waiting at all, so the case now delays only the other station too.
