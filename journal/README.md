@@ -15,6 +15,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Confirming a recovery](confirming-a-recovery.md) | A recovered session always waits for a client and the outside service. The model check refuted four of six shortcuts |
 | [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
 | [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
+| [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
 | [A station that has lost its record](whole-records.md) | It has no say until a source has refilled it, and stations copy each other's records |
 | [Silence without stations](silence-without-stations.md) | Commands refuse where silent hosts could hide a crew, a save or a close |
@@ -71,6 +72,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Upgrading an app](upgrading-an-app.md) | An upgrade is one event in the log: the old version exports its data and the new one imports it |
 | [Large assets](large-assets.md) | They travel in parts of 4 MiB that are kept as bundles are, and each host holds them in memory once |
 | [Compiling ahead](compiling-ahead.md) | A host compiles an app before a session arrives, and keeps the code on its disk under its own key |
+| [A real app](a-real-app.md) | Video, vision and work orders as a user would write them, and what limits its libraries |
 | [Jobs](jobs.md) | Heavy work runs on the source alone, after its turn's commit, and only its result is logged |
 | [Live data](live-data.md) | Stale data is dropped in a queue before each reliable stream, and a client can join afresh after any absence |
 | [WASI commands](commands.md) | Asyncify makes a command resumable when it is bundled, so its call stack is part of its image |
@@ -110,6 +112,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Where a host runs its turns](live-path.md) | On the live thread only while that has time to spare. Core affinity is gone. Half the cost was missed |
 | [One tick for a station's clients](one-tick.md) | Event loops and one connection to each host made stations cheaper, and not hosts |
 | [Headsets at a station](headsets-at-a-station.md) | What an input costs on a WebSocket, and a scenario with 65 headsets at one station |
+| [The ground holds the log's tail](ground-tail/README.md) | Not chosen. Its prototype halved the median and left the pause, and its model has a silent loss |
 | [Joining a round's messages](joining-messages.md) | One buffer for each peer and lane, with no measurable gain |
 
 ## Testing
@@ -120,6 +123,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The time that CI takes](ci-time.md) | Its steps overlap, timed cases own their cores, and a quick run checks one change |
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
 | [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
+| [Modelling outputs that wait at a station](modelling-vouches.md) | The rules hold through fences, takeovers and replaced stations. Early notes needed one more |
 | [The simulator's excuses](simulator-excuses.md) | Each is bounded, listed in the promises and counted. With the seeds and mutants that were run afterwards |
 | [Simulating stations](simulating-stations.md) | The simulator runs the real station, and draws its faults with the hosts' |
 | [Clients' records](clients-records.md) | Two independent checks, under power cuts and restarts on bad disks |
@@ -129,6 +133,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Simulation](simulation.md) | Seeded runs of the real protocol, with an oracle that checks each packet as it leaves |
 | [Simulating clients and operators](simulating-incidents.md) | Half of the seeds add their actions, judged by an independent replay of the log |
 | [Judging overload in virtual time](dry-runs.md) | `statite dry-run` runs the production code over modelled apps and links |
+| [A dry run whose stations release messages](dry-run-with-the-link.md) | Set aside. It misses the limit on the median by 0.18 ms, and strands a session in one drawn sky |
 | [Judging overload in real runs](judging-overload.md) | Overloads are computed from the scenario, and excuse only the sessions that are refused in them |
 | [Ordinary life in a scenario](ordinary-life.md) | Opens, closes, growth and imperfect links excuse nothing, and memory must come back by the operating system's count |
 | [The reference app](reference-app.md) | Every turn's output carries its host calls' results, so divergence is checked from outside |
