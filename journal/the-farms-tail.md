@@ -15,7 +15,7 @@ Times are in ms. Runs were on a virtual machine of 32 cores with nothing else on
 
 | Cause | Evidence |
 |---|---|
-| The disk | Before outputs waited at the station, 17 of the 20 worst stalls had syncs of 3 to 13 ms in both the logs and the stations. One queue takes 25,000 requests a second: 16,000 small writes, 4,600 flushes, 3,500 to 6,300 writes of metadata, and 900 of 256 KiB. During slow syncs small writes took 2.4 times as long, and one large write took 4.4 ms. In some runs every sync stopped for 25 to 170 ms |
+| The disk | Before outputs waited at the station, 16 of the 20 worst stalls had syncs of 3 to 13 ms in both the logs and the stations. One queue takes 25,000 requests a second: 16,000 small writes, 4,600 flushes, 3,500 to 6,300 writes of metadata, and 900 of 256 KiB. During slow syncs small writes took 2.4 times as long, and one large write took 4.4 ms. In some runs every sync stopped for 25 to 170 ms |
 | The live thread of the host with 18 sources | It runs all the time, and its rounds reach 5 ms. Its profile is flat: the protocol 26%, the kernel 20%, allocating and copying about 15%, QUIC 8% |
 | Turns behind that thread | Turns of over 3 ms had used 0.2 ms of processor time, and waited 2.9 behind a live thread, while nine cores were idle. Linux looks again only at its 4 ms tick |
 | The machine's host | With 1 to 9 s stolen and no long stall of the disk, the control's p95 was 8 to 12. With 50 to 90 s it was 12 to 17, and with 196 s it was 120 |
