@@ -15,6 +15,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Confirming a recovery](confirming-a-recovery.md) | A recovered session always waits for a client and the outside service. The model check refuted four of six shortcuts |
 | [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
 | [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
+| [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
 | [A station that has lost its record](whole-records.md) | It has no say until a source has refilled it, and stations copy each other's records |
 | [Silence without stations](silence-without-stations.md) | Commands refuse where silent hosts could hide a crew, a save or a close |
@@ -71,6 +72,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Upgrading an app](upgrading-an-app.md) | An upgrade is one event in the log: the old version exports its data and the new one imports it |
 | [Large assets](large-assets.md) | They travel in parts of 4 MiB that are kept as bundles are, and each host holds them in memory once |
 | [Compiling ahead](compiling-ahead.md) | A host compiles an app before a session arrives, and keeps the code on its disk under its own key |
+| [A real app](a-real-app.md) | Video, vision and work orders as a user would write them, and what limits its libraries |
 | [Jobs](jobs.md) | Heavy work runs on the source alone, after its turn's commit, and only its result is logged |
 | [Live data](live-data.md) | Stale data is dropped in a queue before each reliable stream, and a client can join afresh after any absence |
 | [WASI commands](commands.md) | Asyncify makes a command resumable when it is bundled, so its call stack is part of its image |
