@@ -73,3 +73,45 @@ The lead ran the same rig five more times, with fresh seeds 901 to 905: 100 faul
 - In 904, an interrupted founding left a session that needed an operator. And a client that had had one input acknowledged was told `unreachable` with a `saved_through` of 0.
 
 O1983's reproduction crashed where it looks up the old output with the new one's number, since there is none. That is what its fix should do, but the script gave no verdict.
+
+## Marks on the way, and named services
+A model that wrote none of this code extended the same checker. Its app now calls two names at a server that ignores keys, and one that honours them. The server records each request as soon as its head has come.
+It repeats the secret in its answers, and sometimes hangs up, gives a 504, is slow or is down. New faults cut or delay the link between stations, strike a station while it holds messages, and strike a source that has a request open.
+The verdicts are model-labelled. The machine was shared, so no limit on time was judged.
+
+| Binary | Runs | Faults drawn | Acknowledged inputs | Calls | Messages that stations released |
+|---|---|---|---|---|---|
+| `7cca6a72`, and in one run a build from minutes before | 6 | 87 | 42,985 | 2,964 | 72,493 |
+| With O2081's fix, before it was committed | 2 | 60 | 22,711 | 2,280 | 38,288 |
+| With `b4335553`'s marks that are not answered. One run began on `3b93b6a9` | 3 | 68 | 34,273 | 1,395 | 61,488 |
+| With stations' files written in advance, and a power cut once one had been reused | 1 | 1 | 175,841 | 0 | Not counted before the cut |
+| A later build without O2081's fix, six runs at once on five cores | 6 | 24 | 48,495 | 1,871 | 73,920 |
+
+No input was lost, no output was wrong and no effect was applied twice. No call reached the ordinary server twice or out of order, no result was false, and the secret was in no host's or station's file.
+Of the calls, 7,440 were answered, 743 were not sent and 267 were unknown. In the runs without faults, no handover made one unknown. Five were sent over 3 s after their deadline, all without [O2081's fix](bugs/o2081-call-is-sent-after-its-deadline.md).
+While one station's syncs took 40 ms, none of 593 acknowledgements came sooner. There were 28 power cuts, 199 moves, and starts on 40 old, 33 empty and 7 damaged disks. `--disks-are-current` was given 11 times, each after disks had been spoilt.
+
+The checker caught each of 12 corruptions of a record, five of them in calls. The check of slow syncs was not tried on a faulty build.
+
+- Four of the last six runs were flagged or slow. One missed the script's time to settle and then caught up, two took about 50 s to serve everybody, and in one a client was neither served nor refused for up to 3.3 s.
+  In the two that were traced, an input that loops for ever needed about 20 s to use up its second of processor time. The others were not traced.
+- One more run waited for an operator as documented, while still on `3b93b6a9`, and is not counted. Two were lost to a mistake in the checker.
+
+### Aimed runs
+These were on `7cca6a72`.
+
+| What was tried | Result |
+|---|---|
+| 256 open calls with 32 MiB, through a move to a new host, a save and a power cut | Each was sent once. A restore named them all as unknown |
+| A drain, or SIGTERM, during a call | The host waited for the answer |
+| Every host's disk goes back to before a call's answer, and the loss is accepted | The open calls were unknown, and none was sent again |
+| A close with `--save` during a call, a close while the server is down, a forced close, and an app that loses its permission | As documented |
+| 16 odd answers: to `HEAD`, interim, without a length, broken off, redirects, and with the secret across chunks or in the status line | Each status was true, and the secret was masked |
+| A compressed answer with many headers | [S2080](bugs/s2080-compressed-answer-holds-a-secret.md) |
+| A deadline that passes during a power cut | [O2081](bugs/o2081-call-is-sent-after-its-deadline.md) |
+| A last turn's call that outlasts the close's wait | [O2082](bugs/o2082-repeated-close-hides-an-unknown-call.md) |
+
+Not tried: early notes, both stations put back, a station's replacement, HTTPS, and calls from JavaScript or Rust.
+
+**Noticed and left alone.** A restore counts the inputs and effects that the original made after the save, but not its calls. `session close` counts open calls as "effects".
+In `marks_on_the_way.py`, a cut link must now drop 10 messages where it was 50, and the case of a restart no longer checks that its station was holding any. Their demands on the client's outputs are unchanged.

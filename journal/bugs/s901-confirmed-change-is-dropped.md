@@ -93,4 +93,4 @@ That form belongs in the fault model.
 
 **It did not hold for an emptied or revoked station.** The argument had said that it takes two old disks, and one was enough. That form is fixed above.
 
-The case of an old disk beside an emptied host was also read by a model that had not written it. It has the faults and the demand that it had when it was expected to fail, and three more demands.
+The case of an old disk beside an emptied host was also read by a model that had not written it. It has the faults and the demand that it had when it was expected to fail, and further demands.
