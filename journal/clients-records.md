@@ -88,7 +88,7 @@ The verdicts are model-labelled. The machine was shared, so no limit on time was
 | A later build without O2081's fix, six runs at once on five cores | 6 | 24 | 48,495 | 1,871 | 73,920 |
 
 No input was lost, no output was wrong and no effect was applied twice. No call reached the ordinary server twice or out of order, no result was false, and the secret was in no host's or station's file.
-Of the calls, 7,440 were answered, 743 were not sent and 267 were unknown. In the runs without faults, no handover made one unknown. Five were sent over 3 s after their deadline, all without [O2081's fix](bugs/o2081-call-is-sent-after-its-deadline.md).
+Of the calls, 7,440 were answered, 743 were not sent and 298 were unknown. In the runs without faults, no handover made one unknown. Five were sent over 3 s after their deadline, all without [O2081's fix](bugs/o2081-call-is-sent-after-its-deadline.md).
 While one station's syncs took 40 ms, none of 593 acknowledgements came sooner. There were 28 power cuts, 199 moves, and starts on 40 old, 33 empty and 7 damaged disks. `--disks-are-current` was given 11 times, each after disks had been spoilt.
 
 The checker caught each of 12 corruptions of a record, five of them in calls. The check of slow syncs was not tried on a faulty build.
