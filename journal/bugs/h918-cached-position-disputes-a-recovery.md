@@ -1,4 +1,4 @@
-Partly fixed. **H918: an HTTP cache in front of the service made a plain power cut `disputed`.**
+Fixed. **H918: an HTTP cache in front of the service made a plain power cut `disputed`.**
 
 Found by a check against outside specifications and public reports.
 
@@ -16,8 +16,11 @@ That is the same path to most servers, and a new one to a cache that goes by the
 A cache may also decode paths. So before that position stands, the host asks at `/.statite/position/SESSION/TERM`, which no earlier session or recovery has asked for. That answer too counts only if it has the request's term.
 Anything else leaves the first position standing, so a service that knows only the plain path can still object.
 
+A dispute that rests on a position with another term is not final. The log keeps the term of that question, and each source repeats it with that term every 5 s, which raises the service's term no further.
+Only the service can answer with that term. If its answer fits the log, its objection is withdrawn, and the recovery goes on by itself.
+
 ## What no rule can tell
-One form is left: such a cache, in front of a service that knows only the plain path and does not say `no-store`. Every `GET` that the service would answer is then answered by the cache. Take two histories:
+One form is left, for as long as the cache keeps its answer: such a cache, in front of a service that knows only the plain path and does not say `no-store`. Every `GET` that the service would answer is then answered by the cache. Take two histories:
 
 1. The disks are whole. The cache holds another session's position, P.
 2. Hosts and stations were put back, and only the service knows. Its position is P, with an older term, since it need not raise that. The host's first request fetches P, and the cache stores it.
@@ -27,14 +30,14 @@ Every request gets P in both, and the disks look alike. A host that serves in th
 | Tried on paper | Why not |
 |---|---|
 | Ask for a session that does not exist, and discard P if that gets it too | It shows that there is a cache, and not whose P is. It would pass the case, and serve in the second history |
-| Keep asking until the cache lets go, and lift the dispute | Each question raises the service's term. A crew that has been contradicted could so shut out the real one |
+| Keep asking with each source's own term | Each question raises the service's term. A crew that has been contradicted could so shut out the real one |
 | `POST`, which no cache answers | A service could take it for an effect |
 
 ## Cost
 Up to three more requests in such a recovery, which waits up to 5 s for each. There are 32,768 spellings, so two sessions can draw the same one.
 
 ## Tests
-`audit/cases/run H918`.
+`audit/cases/run H918`, and the stories in `cached_positions.rs`.
 
 ## A fix that was undone
 `b20520d0` asked again, with a random query, if a position came with `Age`. A tester read that this throws away a fresh position that proves a rollback, so old disks could serve if the second request was late. That was not run, but would be worse than this bug.
@@ -46,7 +49,6 @@ Up to three more requests in such a recovery, which waits up to 5 s for each. Th
 A model that had not written the argument looked for a rule, on paper. The argument holds for as long as the cache keeps P, and so for good with a cache that never lets go.
 A position names no session, a log cannot check a digest of more effects than it has, and any header that should bypass a cache (`Authorization`, `Cookie`) can be ignored as `Cache-Control` is.
 
-It does not hold afterwards, so **the bug stays open**. The host could repeat its first question with the same term, and lift the dispute on an answer that has that term, which only the service can have given.
-That raises the service's term no further than the first question would have without a cache. Today the session waits for an operator even once the cache has let go. Nothing is lost meanwhile.
+It does not hold afterwards, and the session then still waited for an operator. Repeating the question with its first term was that reader's proposal.
 
 Such a cache can also hide a rollback, by giving a position that the old log has reached. The service then counts as one that keeps no position.

@@ -51,7 +51,7 @@ impl Sink {
         is_shared: impl Fn(Term, Seq) -> bool,
     ) -> Checked<ServiceAnswer> {
         let Call::Effect { number, suffix, effect } = call else {
-            self.term = self.term.max(term);
+            self.term = self.term.max(if let Call::RepeatedPosition(first) = call { first } else { term });
             let position = ServicePosition { effects: self.count, digest: self.digest, term: self.term };
             return Ok(ServiceAnswer::Position(keeps_position.then_some(position)));
         };

@@ -105,6 +105,7 @@ impl ServiceClient {
         let outcome = match call {
             Call::Effect { number, suffix, effect } => self.post(term, *number, *suffix, effect),
             Call::Position => self.position(self.session, term, position_paths::PLAIN),
+            Call::RepeatedPosition(first) => self.position(self.session, *first, position_paths::PLAIN),
             Call::UncachedPosition => self.position(self.session, term, &position_paths::with_query()),
             Call::RespelledPosition => self.position(self.session, term, &position_paths::respelled()),
             Call::NamedPosition => {

@@ -230,6 +230,15 @@ impl Confirmation {
         !self.dispute.is_empty() && self.waiver.is_none()
     }
 
+    pub fn is_disputed_by_service(&self) -> bool {
+        self.dispute.service.is_some() && self.waiver.is_none()
+    }
+
+    pub fn withdraw_services_objection(&mut self) -> Note {
+        self.dispute.service = None;
+        Note::Disputed(Box::new(self.dispute.clone()))
+    }
+
     pub fn waive(&mut self, resume: Resume) -> Result<(), String> {
         if self.marks == Marks::Unlisted {
             return Err("its hosts know of no station, and one may know of a loss".into());

@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use super::cached_position::ASK_AGAIN_AFTER;
 use crate::context::Context;
 use crate::ledger::REJECTED_FROM;
 use crate::{
@@ -35,6 +36,10 @@ pub(super) struct Effects {
     doubted: Option<ServicePosition>,
     /// How it is asked for next.
     question: Call,
+    /// The term of the question that is being [repeated](super::cached_position), when that is next due, and its answer.
+    pub doubted_in: Option<Term>,
+    repeat_at: Time,
+    pub fresh_position: Option<ServicePosition>,
 }
 
 pub(super) enum Answered {
@@ -54,6 +59,9 @@ impl Effects {
             asked_in: Term(0),
             doubted: None,
             question: Call::Position,
+            doubted_in: None,
+            repeat_at: Time::ZERO,
+            fresh_position: None,
         }
     }
 
@@ -142,6 +150,30 @@ impl Effects {
         self.position.is_none() && self.doubted.is_some()
     }
 
+    /// Returns the term of the question, if the position that stands has another and was not doubted yet.
+    pub fn begin_doubt(&mut self, now: Time) -> Option<Term> {
+        self.position.flatten().filter(|it| it.term != self.asked_in && self.doubted_in.is_none())?;
+        (self.doubted_in, self.repeat_at) = (Some(self.asked_in), now + ASK_AGAIN_AFTER);
+        self.doubted_in
+    }
+
+    pub fn repeat_question(&mut self, ctx: &mut Context, term: Term, lease: Time) {
+        if let Some(first) = self.doubted_in
+            && ctx.is_due(self.repeat_at)
+            && self.is_due(ctx, Seq(0))
+        {
+            self.repeat_at = ctx.now + ASK_AGAIN_AFTER;
+            self.call(ctx, term, lease, Call::RepeatedPosition(first));
+        }
+    }
+
+    /// Ends the doubt. With no position, the service is asked afresh, which shuts the terms before this source's out.
+    pub fn replace_position(&mut self, position: Option<ServicePosition>) {
+        self.asked_in = position.map_or(self.asked_in, |it| it.term);
+        (self.position, self.question) = (position.map(Some), Call::Position);
+        (self.doubted, self.doubted_in) = (None, None);
+    }
+
     fn is_due(&self, ctx: &mut Context, effect: Seq) -> bool {
         let at = self.call_at.max(ctx.attempts().due_at(effect));
         ctx.is_due(at)
@@ -162,7 +194,11 @@ impl Effects {
         if let Some((_, answer)) = answer.to_effect().filter(|it| it.0 == self.answered.next()) {
             return Some(self.take(answer));
         }
-        if self.position.is_none() {
+        if let Some(first) = self.doubted_in {
+            if let ServiceAnswer::Position(position) = answer {
+                self.fresh_position = self.fresh_position.or(position.filter(|it| it.term == first));
+            }
+        } else if self.position.is_none() {
             self.on_position(if let ServiceAnswer::Position(position) = answer {
                 Some(position)
             } else {

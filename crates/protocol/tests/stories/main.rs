@@ -9,6 +9,7 @@ mod answers;
 mod backlogs;
 mod batches;
 mod bursts;
+mod cached_positions;
 mod calls;
 mod closing;
 mod crew;

@@ -125,8 +125,14 @@ impl statite_simhost::Host for Surroundings<'_> {
     }
 
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Done {
-        self.stage.sink_term = self.stage.sink_term.max(term);
-        let answer = self.stage.call_sink(self.number, call);
+        let answer = match self.stage.cached_position.filter(|_| call.effect_number().is_none()) {
+            Some(position) => ServiceAnswer::Position(Some(position)),
+            None => {
+                let sent = if let Call::RepeatedPosition(first) = call { first } else { term };
+                self.stage.sink_term = self.stage.sink_term.max(sent);
+                self.stage.call_sink(self.number, call)
+            }
+        };
         let input = Input::Service { session, term, answer };
         match &mut self.stage.withheld_answers {
             Some(withheld) => withheld.push(input),
