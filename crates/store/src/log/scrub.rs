@@ -1,9 +1,10 @@
 //! Reads the log only to check it, so that damage is found while other hosts can still make up for it.
 
+use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::time::Instant;
 
-use super::segment::SegmentNumber;
+use super::segment::{Pace, SegmentNumber};
 use super::{Shared, damage};
 
 /// The directory is listed this many times for each segment that is read.
@@ -40,7 +41,7 @@ impl Scrubber {
         let Some(segment) = next.cloned() else { return };
         drop(catalog);
         (self.last, self.since) = (segment.header.number, Instant::now());
-        match damage::assess(shared, &segment) {
+        match damage::assess(shared, &segment, Pace::Unhurried) {
             Ok(contents) if segment.header.is_whole_in(&contents) && segment.verifies_in(&contents) => {}
             // Even if it holds only garbage, reopening could not know that.
             Ok(_) => damage::condemn(shared, &segment),
@@ -56,7 +57,7 @@ fn condemn_missing(shared: &Shared) {
     let segments = shared.catalog.lock().segments.clone();
     let paths = match shared.disk.list(&shared.directory) {
         Err(error) if error.kind() != ErrorKind::NotFound => return,
-        paths => paths.unwrap_or_default(),
+        paths => HashSet::<_>::from_iter(paths.unwrap_or_default()),
     };
     if let Some(missing) = segments.iter().rfind(|segment| !paths.contains(&segment.path)) {
         damage::condemn(shared, missing);
