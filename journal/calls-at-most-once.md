@@ -45,9 +45,11 @@ A close with `--save` has none, since that app lives on. Timers still do not run
 ## What the tests found
 - **A former source was kept for good,** in 5 of the simulator's first 400 seeds. The ledger named it in a claim, and a recovery that waited for an operator never asked it. Asking it whether it remembers a claim left 1 seed in 2,000. It is now kept only by a confirmed log, so a recovery can cost an answer, which is then unknown.
 - **The last turn ran twice,** in a story that loses the source just after it. The new source looked at the committed ledger, which did not have that turn yet.
+- **`--drop-event` could leave a queue held for good.** An unknown call is given up with its event, since the app then never hears of it. The ledger knew that event by the last failure, but a retry fails as a timer. The app is now asked what it has kept. Reading found this one.
 
 ## Left alone
 - A killed source holds up its call's queue for 5 s before the app is told. A shorter wait would make answers unknown whenever a former source stalls.
 - A former source makes no repeat. So after a handover, a silent request to a service that honours keys is waited for until it ends, for up to 5 minutes.
+- After a move, a deadline goes by the time for which the session has served. So a call can be sent after an outage that was longer than its timeout.
 - A call without a deadline keeps a close waiting while its server cannot be reached, as an effect does.
 - Named services are not asked for a position. If every station is put back together with the crew's disks, nothing shows the lost claim, and the call can be sent again.

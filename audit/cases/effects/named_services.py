@@ -76,6 +76,19 @@ def a_gateways_error_and_a_deadline_are_unknown() -> None:
     demand(server.paths() == ["/status/504", "/held", "/status/500", "/status/307"], f"the server got {server.paths()}")
 
 
+@case("services", seconds=20)
+def an_unknown_call_is_given_up_with_its_event_although_that_was_tried_again() -> None:
+    cluster = Cluster()
+    server, client = serve(cluster)
+    client.send(b"fail on|1", order("/status/504"), order("/behind"))
+    wait_for(lambda: cluster.show("orders")["state"] == "suspended", "the app to fail")
+    cluster.attempt("session", "resume", "orders")
+    wait_for(lambda: cluster.show("orders")["state"] == "suspended", "the app to fail again")
+    need(server.paths() == ["/status/504"], f"the server got {server.paths()}")
+    cluster.operate("session", "resume", "orders", "--drop-event")
+    demand(statuses(client, 1) == [201] and server.paths()[1:] == ["/behind"], f"the open calls are {open_calls(cluster)}")
+
+
 @case("services")
 def a_call_waits_for_its_secret_and_its_server() -> None:
     cluster = Cluster()

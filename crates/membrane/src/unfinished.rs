@@ -100,6 +100,10 @@ impl Unfinished {
         self.events.iter().position(|event| !matches!(event, Event::Upgrade { .. }))
     }
 
+    pub fn next_event(&self) -> Option<&Event> {
+        self.events.get(self.find_next_event()?)
+    }
+
     pub fn drop_next_event(&mut self) {
         if let Some(place) = self.find_next_event() {
             self.withdraw(place);

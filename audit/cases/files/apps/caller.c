@@ -7,6 +7,7 @@
 #include "statite.h"
 
 static char text[2 * STATITE_MAX_PAYLOAD];
+static uint64_t fatal_call;
 
 /* The body is a JSON string of so many bytes. */
 static int64_t call(const char *method, const char *path, uint64_t timeout_ms, size_t size, const char *note) {
@@ -24,6 +25,7 @@ void statite_input(uint32_t client, size_t len) {
     const char *method = strtok(text, "|");
     const char *path = strtok(NULL, "|");
     if (strcmp(method, "give up") == 0) return (void)statite_call_give_up(strtoull(path, NULL, 10));
+    if (strcmp(method, "fail on") == 0) return (void)(fatal_call = strtoull(path, NULL, 10));
     uint64_t timeout_ms = strtoull(strtok(NULL, "|"), NULL, 10);
     size_t size = strtoul(strtok(NULL, "|"), NULL, 10);
     int64_t number = call(method, path, timeout_ms, size, strtok(NULL, "|"));
@@ -31,6 +33,7 @@ void statite_input(uint32_t client, size_t len) {
 }
 
 void statite_call_done(uint64_t call, int32_t status, size_t len) {
+    if (call == fatal_call) abort();
     size_t used = snprintf(text, sizeof text, "%" PRIu64 "|%" PRId32 "|", call, status);
     used += statite_answer_headers(text + used, sizeof text - used);
     text[used++] = '|';

@@ -13,8 +13,6 @@ use crate::{CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Positio
 pub struct Calls {
     last: Seq,
     open: BTreeMap<Seq, OpenCall>,
-    /// The call whose result the app failed on, if that was its last failure.
-    failed_on: Option<Seq>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -165,14 +163,5 @@ impl Calls {
         for open in self.open.values_mut().filter(|it| it.is_told) {
             (open.is_told, open.retellings) = (false, open.retellings + 1);
         }
-    }
-
-    pub(super) fn note_failure(&mut self, on: Option<Seq>) {
-        self.failed_on = on;
-    }
-
-    /// An operator has dropped the event on which the app failed, so the app could never give that call up.
-    pub(super) fn drop_failed(&mut self) {
-        self.failed_on.take().into_iter().for_each(|call| self.give_up(call));
     }
 }

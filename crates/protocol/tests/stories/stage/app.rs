@@ -132,6 +132,10 @@ impl App for Tally {
         self.use_up(event, false);
     }
 
+    fn kept_event(&self) -> Option<Event> {
+        self.history.last().filter(|(_, finished)| !finished).map(|(event, _)| event.clone())
+    }
+
     fn checkpoint(&mut self) -> bool {
         self.checkpoint = self.has_room.then(|| Box::new(Self { checkpoint: None, ..self.clone() }));
         self.has_room
