@@ -21,14 +21,14 @@ The seventh rule was missed at first, and found by reading. A save or an old dis
 So a restore or a loss makes that unknown too. The app is told an outcome only after its commit, so what it has already been told stands.
 
 ## Options
-Only the chosen ones were built.
+Unless it says otherwise, only the chosen ones were built.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
 | Numbers | Calls have their own, as jobs do | `b38d524f` gave effects a queue for each service under one numbering. Stations' counts, positions, ancestors, past rejections and keys all assume one queue, and each would have needed a rule and a conversion. Now none has changed, and old data only lacks two fields of the ledger |
 | When to claim | In an entry of its own, once the call is first in its queue | With the call's turn. That saves one commit, but a lost source would make a whole queue unknown, and not one call |
 | How an outcome is logged | As a note, and then given to the app from the ledger | As the turn's event, as for effects. Those then needed notes as well for rejections, suspensions and closes ([O1981](bugs/o1981-restore-repeats-an-answered-call.md)). One path costs a commit, and logs an answer twice |
-| Deadlines | The source's clock, and the logged uptime after a move | The app's clock, as in `b38d524f`. It stops in a suspension, and needs a grant. The price is a deadline that may be a second or two late after moves |
+| Deadlines | The hosts' wall clocks | The app's clock, as in `b38d524f`, which needs a grant. The logged uptime was built first. Both stand still in an outage ([O2081](bugs/o2081-call-is-sent-after-its-deadline.md)) |
 | An answer after "unknown" | Dropped | A second event. Every app would need one more state, for a case that it must handle without that event anyway |
 | A service that honours keys | The same claims, with `Attempts` deciding on repeats within each | Passing each service's `Attempts` along with the fence. Claims already say whom to ask |
 | Its calls after a restore | Unknown, like any other's | Repeating them under the original's key needs the record of past rejections, for each service |
@@ -50,6 +50,5 @@ A close with `--save` has none, since that app lives on. Timers still do not run
 ## Left alone
 - A killed source holds up its call's queue for 5 s before the app is told. A shorter wait would make answers unknown whenever a former source stalls.
 - A former source makes no repeat. So after a handover, a silent request to a service that honours keys is waited for until it ends, for up to 5 minutes.
-- After a move, a deadline goes by the time for which the session has served. So a call can be sent after an outage that was longer than its timeout.
 - A call without a deadline keeps a close waiting while its server cannot be reached, as an effect does.
 - Named services are not asked for a position. If every station is put back together with the crew's disks, nothing shows the lost claim, and the call can be sent again.

@@ -5,7 +5,7 @@ Trigger: the deadline passes while every host is down.
 
 import time
 
-from harness import Cluster, case, demand, expected_to_fail, orders, wait_for
+from harness import Cluster, case, demand, orders, wait_for
 from harness.orders import NOT_SENT, Orders, order, statuses
 
 TIMEOUT_S, OUTAGE_S = 10, 20
@@ -28,7 +28,6 @@ def let_the_deadline_pass(has_power: bool) -> None:
 
 
 @case("O2081", seconds=40)
-@expected_to_fail("after its deadline")
 def during_a_power_cut() -> None:
     let_the_deadline_pass(has_power=False)
 

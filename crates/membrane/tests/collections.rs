@@ -51,6 +51,7 @@ impl Pair {
             sent_ahead: false,
             is_backlog: false,
             holds_timers: false,
+            sky_time: Default::default(),
         };
         let ran = source.run_while(batch, || false);
         follower.replay(&Entry { position, kind: EntryKind::Turns, data: ran.data.clone() }).unwrap();

@@ -30,7 +30,7 @@ pub struct NewCall {
     pub path: String,
     pub headers: Headers,
     pub body: Bytes,
-    /// From the call's commit to its deadline. Without one, it waits for as long as its service cannot be reached.
+    /// From the call's turn to its deadline. Without one, it waits for as long as its service cannot be reached.
     pub timeout: Option<Duration>,
 }
 

@@ -42,6 +42,7 @@ impl Original {
             sent_ahead: false,
             is_backlog: false,
             holds_timers: true,
+            sky_time: Default::default(),
         });
         for (step, _) in ran.outcome.steps() {
             if let Step::Job(job) = step {

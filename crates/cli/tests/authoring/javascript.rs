@@ -268,6 +268,7 @@ fn next_batch(machine: &Machine<Wasm>, events: Vec<Event>) -> Batch {
         sent_ahead: false,
         is_backlog: false,
         holds_timers: false,
+        sky_time: Default::default(),
     }
 }
 

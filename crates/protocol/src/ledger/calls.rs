@@ -1,10 +1,10 @@
 //! The open calls to named services. Each service has its own queue, and only the first call of a queue is ever sent.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use statite_sky::SkyTime;
 
 use super::REJECTED_FROM;
 use crate::{CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Position, Seq};
@@ -20,8 +20,8 @@ pub(crate) struct OpenCall {
     /// It loses its body when it has its outcome.
     pub call: NewCall,
     pub digest: Digest,
-    /// The uptime at its turn.
-    pub made_at: Duration,
+    /// Only if it has a timeout.
+    pub deadline: Option<SkyTime>,
     /// The latest claim, and the entry that has it.
     pub claim: Option<(Claim, Position)>,
     pub outcome: Option<CallOutcome>,
@@ -119,11 +119,18 @@ impl Calls {
         self.pending().any(|it| it.claim.is_some_and(|(claim, _)| claim.host == host))
     }
 
-    pub(super) fn make(&mut self, call: &NewCall, digest: Digest, made_at: Duration) {
+    pub(super) fn make(&mut self, call: &NewCall, digest: Digest) {
         self.last = self.last.next();
         let (call, claim, outcome) = (call.clone(), None, None);
-        let open = OpenCall { call, digest, made_at, claim, outcome, is_told: false, retellings: 0 };
+        let open = OpenCall { call, digest, deadline: None, claim, outcome, is_told: false, retellings: 0 };
         self.open.insert(self.last, open);
+    }
+
+    /// For the calls of the entry that is being applied.
+    pub(super) fn date(&mut self, made_at: SkyTime) {
+        for open in self.open.values_mut().filter(|it| it.deadline.is_none()) {
+            open.deadline = open.call.timeout.map(|timeout| made_at.saturating_add(timeout));
+        }
     }
 
     pub(super) fn claim(&mut self, claim: Claim, position: Position) {

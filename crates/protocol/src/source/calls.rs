@@ -20,8 +20,6 @@ use crate::{
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// An earlier source counts as lost once it has left the questions about its claim unanswered for this long.
 const SENDER_LOST_AFTER: Duration = Duration::from_secs(5);
-/// The logged uptime can be this far behind.
-const UPTIME_LAG: Duration = Duration::from_secs(1);
 
 /// What one pipeline has done about the open calls.
 #[derive(Default)]
@@ -81,7 +79,7 @@ impl CallQueues {
         self.unsent_for = ctx.senders().unsent_for(calling.term);
         self.pending.retain(|&call, _| ledger.calls.get(call).is_some_and(|it| it.outcome.is_none()));
         for (call, open, behind) in ledger.calls.iter().filter(|(_, it, _)| it.outcome.is_none()) {
-            let pending = self.pending.entry(call).or_insert_with(|| Pending::new(ctx.now, open, ledger));
+            let pending = self.pending.entry(call).or_insert_with(|| Pending::new(ctx, open));
             let outcome = match open.claim {
                 _ if pending.is_ended => None,
                 Some((_, at)) if at.term == calling.term => pending.send(ctx, &mut calling, call, open, at),
@@ -118,10 +116,10 @@ impl CallQueues {
 }
 
 impl Pending {
-    /// A deadline is never early. After a move it may be late by as much as the uptime lags.
-    fn new(now: Time, open: &OpenCall, ledger: &Ledger) -> Self {
-        let age = ledger.uptime.saturating_sub(open.made_at + UPTIME_LAG);
-        let deadline = open.call.timeout.map_or(Time::NEVER, |timeout| now + timeout.saturating_sub(age));
+    /// A wrong clock moves the deadline, which makes no outcome false. One that is slow adds at most the timeout.
+    fn new(ctx: &Context, open: &OpenCall) -> Self {
+        let left = open.deadline.map(|it| it.saturating_sub(ctx.host.sky_time)).min(open.call.timeout);
+        let deadline = left.map_or(Time::NEVER, |left| ctx.now + left);
         Self { deadline, is_claimed: false, is_ended: false, inquiry: None }
     }
 

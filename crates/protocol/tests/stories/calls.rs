@@ -1,5 +1,7 @@
 //! A named service gets each call at most once, and the app is told when nobody knows what became of one.
 
+use std::time::Duration;
+
 use statite_protocol::wire::{PeerBody, Resume, State};
 use statite_protocol::{
     BaseMetadata, CallOutcome, CallStage, Event, HttpAnswer, Input, MAX_CALL_BODY, OpenCalls, RequestEnd,
@@ -187,12 +189,29 @@ fn a_deadline_ends_a_call_that_waits_and_is_never_early_however_the_session_move
     end(&mut stage, 0, RequestEnd::Lost("it ran out of time".into()));
     for next in [1, 2, 0] {
         stage.run(2200);
+        let time = Duration::from_millis(stage.now - start);
+        stage.hosts.iter_mut().for_each(|it| it.inbox.push_back(Input::SkyTime(time)));
         stage.move_to(next);
     }
     stage.run(start + 7900 - stage.now);
     assert_eq!(told(&mut stage), "1: unknown");
-    stage.run(3000);
+    stage.run(500);
     assert_eq!((told(&mut stage), stage.requests.len()), ("1: unknown, 2: not sent".into(), 1));
+}
+
+/// O2081.
+#[test]
+fn a_deadline_passes_during_a_power_cut() {
+    let (mut stage, pid) = calling(&["call orders", "call orders 60000", "call keyed 60000"]);
+    await_requests(&mut stage, 2);
+    stage.sky_time = 61_000;
+    stage.cut_power();
+    stage.run(8000);
+    stage.send(pid, "give-up 1");
+    stage.run(1000);
+    let told = told(&mut stage);
+    assert!(["1: unknown", "2: not sent", "3: unknown"].iter().all(|it| told.contains(it)), "{told}");
+    assert_eq!(stage.requests.len(), 2);
 }
 
 #[test]
