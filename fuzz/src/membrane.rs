@@ -62,6 +62,7 @@ pub fn exercise(machine: &mut Machine<Wasm>) -> Ran {
         sent_ahead: false,
         is_backlog: false,
         holds_timers: false,
+        sky_time: Default::default(),
         upgrade: None,
     })
 }

@@ -27,6 +27,7 @@ pub fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
         sent_ahead: false,
         is_backlog: false,
         holds_timers: false,
+        sky_time: Default::default(),
         upgrade: None,
     }
 }
