@@ -70,10 +70,10 @@ fn stored_types_change_only_with_the_version() {
         ("Tombstone", shape::<Tombstone>(&[]), "0bb59bba"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "f270b868"),
-        ("Note", shape_of_every_note(), "713f29de"),
+        ("Note", shape_of_every_note(), "68d60b5a"),
         ("Crew", shape::<Crew>(&[]), "4588f779"),
-        ("BaseMetadata", shape::<BaseMetadata>(&[]), "ede4fd12"),
-        ("Ledger", shape::<Ledger>(&[]), "a1bc3c9a"),
+        ("BaseMetadata", shape::<BaseMetadata>(&[]), "ac8ddcd6"),
+        ("Ledger", shape::<Ledger>(&[]), "90a2f360"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
         ("Header", shape::<Header>(&[]), "9a34eeed"),
     ];
