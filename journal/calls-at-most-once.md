@@ -21,14 +21,14 @@ The seventh rule was missed at first, and found by reading. A save or an old dis
 So a restore or a loss makes that unknown too. The app is told an outcome only after its commit, so what it has already been told stands.
 
 ## Options
-Only the chosen ones were built.
+Unless it says otherwise, only the chosen ones were built.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
 | Numbers | Calls have their own, as jobs do | `b38d524f` gave effects a queue for each service under one numbering. Stations' counts, positions, ancestors, past rejections and keys all assume one queue, and each would have needed a rule and a conversion. Now none has changed, and old data only lacks two fields of the ledger |
 | When to claim | In an entry of its own, once the call is first in its queue | With the call's turn. That saves one commit, but a lost source would make a whole queue unknown, and not one call |
 | How an outcome is logged | As a note, and then given to the app from the ledger | As the turn's event, as for effects. Those then needed notes as well for rejections, suspensions and closes ([O1981](bugs/o1981-restore-repeats-an-answered-call.md)). One path costs a commit, and logs an answer twice |
-| Deadlines | The source's clock, and the logged uptime after a move | The app's clock, as in `b38d524f`. It stops in a suspension, and needs a grant. The price is a deadline that may be a second or two late after moves |
+| Deadlines | The hosts' wall clocks | The app's clock, as in `b38d524f`, which needs a grant. The logged uptime was built first. Both stand still in an outage ([O2081](bugs/o2081-call-is-sent-after-its-deadline.md)) |
 | An answer after "unknown" | Dropped | A second event. Every app would need one more state, for a case that it must handle without that event anyway |
 | A service that honours keys | The same claims, with `Attempts` deciding on repeats within each | Passing each service's `Attempts` along with the fence. Claims already say whom to ask |
 | Its calls after a restore | Unknown, like any other's | Repeating them under the original's key needs the record of past rejections, for each service |
@@ -45,6 +45,7 @@ A close with `--save` has none, since that app lives on. Timers still do not run
 ## What the tests found
 - **A former source was kept for good,** in 5 of the simulator's first 400 seeds. The ledger named it in a claim, and a recovery that waited for an operator never asked it. Asking it whether it remembers a claim left 1 seed in 2,000. It is now kept only by a confirmed log, so a recovery can cost an answer, which is then unknown.
 - **The last turn ran twice,** in a story that loses the source just after it. The new source looked at the committed ledger, which did not have that turn yet.
+- **`--drop-event` could leave a queue held for good.** An unknown call is given up with its event, since the app then never hears of it. The ledger knew that event by the last failure, but a retry fails as a timer. The app is now asked what it has kept. Reading found this one.
 
 ## Left alone
 - A killed source holds up its call's queue for 5 s before the app is told. A shorter wait would make answers unknown whenever a former source stalls.

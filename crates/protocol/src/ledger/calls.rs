@@ -1,10 +1,10 @@
 //! The open calls to named services. Each service has its own queue, and only the first call of a queue is ever sent.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use statite_sky::SkyTime;
 
 use super::REJECTED_FROM;
 use crate::{CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Position, Seq};
@@ -13,8 +13,6 @@ use crate::{CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Positio
 pub struct Calls {
     last: Seq,
     open: BTreeMap<Seq, OpenCall>,
-    /// The call whose result the app failed on, if that was its last failure.
-    failed_on: Option<Seq>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,8 +20,8 @@ pub(crate) struct OpenCall {
     /// It loses its body when it has its outcome.
     pub call: NewCall,
     pub digest: Digest,
-    /// The uptime at its turn.
-    pub made_at: Duration,
+    /// Only if it has a timeout.
+    pub deadline: Option<SkyTime>,
     /// The latest claim, and the entry that has it.
     pub claim: Option<(Claim, Position)>,
     pub outcome: Option<CallOutcome>,
@@ -121,11 +119,18 @@ impl Calls {
         self.pending().any(|it| it.claim.is_some_and(|(claim, _)| claim.host == host))
     }
 
-    pub(super) fn make(&mut self, call: &NewCall, digest: Digest, made_at: Duration) {
+    pub(super) fn make(&mut self, call: &NewCall, digest: Digest) {
         self.last = self.last.next();
         let (call, claim, outcome) = (call.clone(), None, None);
-        let open = OpenCall { call, digest, made_at, claim, outcome, is_told: false, retellings: 0 };
+        let open = OpenCall { call, digest, deadline: None, claim, outcome, is_told: false, retellings: 0 };
         self.open.insert(self.last, open);
+    }
+
+    /// For the calls of the entry that is being applied.
+    pub(super) fn date(&mut self, made_at: SkyTime) {
+        for open in self.open.values_mut().filter(|it| it.deadline.is_none()) {
+            open.deadline = open.call.timeout.map(|timeout| made_at.saturating_add(timeout));
+        }
     }
 
     pub(super) fn claim(&mut self, claim: Claim, position: Position) {
@@ -165,14 +170,5 @@ impl Calls {
         for open in self.open.values_mut().filter(|it| it.is_told) {
             (open.is_told, open.retellings) = (false, open.retellings + 1);
         }
-    }
-
-    pub(super) fn note_failure(&mut self, on: Option<Seq>) {
-        self.failed_on = on;
-    }
-
-    /// An operator has dropped the event on which the app failed, so the app could never give that call up.
-    pub(super) fn drop_failed(&mut self) {
-        self.failed_on.take().into_iter().for_each(|call| self.give_up(call));
     }
 }
