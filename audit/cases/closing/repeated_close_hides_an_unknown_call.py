@@ -4,7 +4,7 @@ Trigger: the last turn's call is still open when the app's time and the command'
 it, and the operator repeats the command as it has advised.
 """
 
-from harness import Cluster, case, demand, expected_to_fail, need, orders, wait_for
+from harness import Cluster, case, demand, need, orders, wait_for
 from harness.orders import Handler, Orders
 
 
@@ -15,7 +15,6 @@ class Slow(Handler):
 
 
 @case("O2082", seconds=20)
-@expected_to_fail("nobody is told")
 def after_the_last_turn() -> None:
     cluster = Cluster()
     orders.name_service(cluster)

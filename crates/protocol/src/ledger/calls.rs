@@ -57,12 +57,11 @@ impl OpenCall {
 }
 
 impl CallOutcome {
-    /// Whether the call is known not to have done what the app wanted.
-    pub(crate) fn is_failure(&self) -> bool {
+    /// Whether the call may not have done what the app wanted.
+    pub(crate) fn may_have_failed(&self) -> bool {
         match self {
             Self::Answered(answer) => answer.status >= REJECTED_FROM,
-            Self::NotSent(_) => true,
-            Self::Unknown(_) => false,
+            Self::NotSent(_) | Self::Unknown(_) => true,
         }
     }
 }

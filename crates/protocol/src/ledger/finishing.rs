@@ -81,7 +81,7 @@ impl Ledger {
             failed.filter(|(effect, status)| *status >= REJECTED_FROM && !self.rejected.contains_key(effect));
         let rejected = failed.into_iter().chain(rejected);
         let has_app_failed = self.finishing.is_some() && self.suspension.is_some();
-        let failed_calls = self.calls.untold().filter(|(.., it)| it.is_failure()).count() as u64;
+        let failed_calls = self.calls.untold().filter(|(.., it)| it.may_have_failed()).count() as u64;
         (first <= last || has_app_failed || failed_calls > 0).then(|| Untold {
             first,
             last,

@@ -118,7 +118,7 @@ pub struct Untold {
     pub first_rejected: Vec<(Seq, u16)>,
     /// A turn failed while the app was being given its answers.
     pub has_app_failed: bool,
-    /// How many calls to named services were rejected or not sent.
+    /// How many calls to named services were rejected, were not sent, or have an unknown outcome.
     pub failed_calls: u64,
 }
 

@@ -6,7 +6,8 @@ use statite_protocol::wire::Untold;
 use crate::output::count;
 
 pub fn describe(untold: &Untold) -> String {
-    let calls = format!("its app has not been told of {} that failed", count(untold.failed_calls, "call"));
+    let calls = count(untold.failed_calls, "call");
+    let calls = format!("its app has not been told of {calls} that failed, or may have");
     match untold.failed_calls {
         0 => describe_effects(untold),
         _ if untold.first > untold.last && !untold.has_app_failed => calls,
