@@ -46,6 +46,7 @@ mod reopening;
 mod repair;
 mod rollbacks;
 mod second_recoveries;
+mod sent_ahead;
 mod slow_hosts;
 mod slow_links;
 mod stage;

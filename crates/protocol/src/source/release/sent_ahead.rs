@@ -12,7 +12,6 @@ use super::unnoted::Message;
 use crate::context::Context;
 use crate::member::LocalClients;
 use crate::source::Source;
-use crate::source::stations::Stations;
 use crate::wire::{Released, Shown, Unreleased};
 use crate::{Action, ClientId, Time};
 
@@ -48,7 +47,12 @@ pub(super) enum AtStation {
 
 impl SentAhead {
     /// Sends those of an open session's `unnoted` messages that may go. None overtakes an earlier one to its client.
-    pub fn send(&mut self, ctx: &mut Context, stations: &Stations, unnoted: &mut VecDeque<Message>) {
+    pub fn send(
+        &mut self,
+        ctx: &mut Context,
+        unnoted: &mut VecDeque<Message>,
+        to_vouch: impl Fn() -> Option<Vec<u32>>,
+    ) {
         let mut blocked = BTreeSet::new();
         for message in unnoted.iter_mut().filter(|it| it.at_station == AtStation::NotSent) {
             let client = message.client;
@@ -59,7 +63,7 @@ impl SentAhead {
                 blocked.insert(client);
                 continue;
             }
-            let Some(awaited) = stations.to_vouch() else { return };
+            let Some(awaited) = to_vouch() else { return };
             self.last_number += 1;
             let number = self.last_number;
             message.at_station = AtStation::Held { number, sent: ctx.now };
@@ -141,5 +145,42 @@ impl Source {
                 return connections.for_each(|it| it.on_held(client, &message.shown, wait.clone()));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::context::Host;
+    use crate::fixtures::{ms, spec};
+    use crate::wire::{Reason, Refusal, Transients};
+    use crate::{Holder, HostId, Rank, Seq, Term};
+
+    fn unnoted(client: u32, shown: Shown) -> Message {
+        let (rank, client) = (Rank::default(), ClientId(client));
+        Message { rank, since: ms(0), client, shown, at_station: AtStation::NotSent }
+    }
+
+    /// The client would take the refusal for the later of the two.
+    #[test]
+    fn nothing_overtakes_a_refusal_and_other_clients_do_not_wait_for_it() {
+        let (term, holder) = (Term(1), Holder::default());
+        let refusal = Refusal { reason: Reason::TooManyClients, saved_through: Seq(0) };
+        let (stream, first, pieces) = ((term, ms(0)), Seq(1), Vec::new());
+        let live =
+            Shown::Transients(Transients { stream, holder, round: 0, first, pieces, probe: 0, window: 0 });
+        let mut queue = VecDeque::from([
+            unnoted(1, Shown::Refused { term, holder, refusal }),
+            unnoted(1, live.clone()),
+            unnoted(2, live),
+        ]);
+        let (mut host, mut sent_ahead) = (Host::new(HostId(0), <_>::default(), 0), SentAhead::default());
+        let mut send = |queue: &mut VecDeque<Message>| {
+            sent_ahead.send(&mut host.at(ms(0), spec().id()), queue, || Some(vec![1, 2]));
+            Vec::from_iter(queue.iter().map(|it| it.at_station != AtStation::NotSent))
+        };
+        assert_eq!(send(&mut queue), [false, false, true]);
+        queue.pop_front();
+        assert_eq!(send(&mut queue), [true, true]);
     }
 }

@@ -99,7 +99,7 @@ impl Unnoted {
             }
         }
         if member.ledger().is_some_and(|it| it.closure == Closure::Open) {
-            self.sent_ahead.send(ctx, stations, &mut self.messages);
+            self.sent_ahead.send(ctx, &mut self.messages, || stations.to_vouch());
         }
         self.send_inherited(ctx, stations);
         // With no station answering, a client must hear nothing.

@@ -251,6 +251,26 @@ impl Stage {
         self.in_flight.retain(|(_, it)| !matches!(it, Packet::To(..)) || std::mem::take(&mut is_first));
     }
 
+    /// How many messages are on their way to a station that is to hold them.
+    pub fn going_ahead(&self) -> usize {
+        self.in_flight
+            .iter()
+            .filter(|(_, it)| matches!(it, Packet::To(.., HostMessage::Unreleased(_))))
+            .count()
+    }
+
+    /// How many messages are on their way from a source that has fenced to its successor.
+    pub fn being_passed_on(&self) -> usize {
+        let count = |(_, packet): &(u64, Packet)| match packet {
+            Packet::Peer(
+                ..,
+                PeerMessage { body: PeerBody::Member { message: MemberMessage::Unnoted(held), .. }, .. },
+            ) => held.len(),
+            _ => 0,
+        };
+        self.in_flight.iter().map(count).sum()
+    }
+
     /// A host knows only the token, so each process that holds it may hear what was meant for another.
     pub(super) fn deliver(&mut self, from: usize, client: ClientId, message: &HostMessage) {
         let now = self.time();
