@@ -18,7 +18,10 @@ impl Node {
         }
         let ctx = &mut self.host.at(now, session);
         if let Some(replica) = self.replicas.get_mut(&session) {
-            replica.wake = now;
+            // Word of a release only leaves less to do.
+            if !matches!(message, ClientMessage::Released(_)) {
+                replica.wake = now;
+            }
             return replica.on_client(ctx, client, message);
         }
         // A hello never creates a session. A host that knows nothing of the session does not answer.
