@@ -49,6 +49,9 @@ impl Source {
             pipeline.iter_mut().for_each(|it| it.connections.on_held(client, message, since..now));
         });
         stations.send_notes(ctx, &member.consensus);
+        if unnoted.gains_by_early_notes() {
+            stations.offer_early_notes(ctx, &member.consensus, &self.deferred);
+        }
     }
 }
 

@@ -69,6 +69,10 @@ impl SentAhead {
         }
     }
 
+    pub fn is_any_released(&self) -> bool {
+        self.clients.values().any(|&it| it == Word::Comes)
+    }
+
     fn is_given_up(&self, now: Time, client: ClientId) -> bool {
         matches!(self.clients.get(&client), Some(&Word::MissingSince(then)) if now.since(then) > WORD_WITHIN)
     }

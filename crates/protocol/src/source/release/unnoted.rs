@@ -132,6 +132,11 @@ impl Unnoted {
         }
     }
 
+    /// They save only the time for which a station holds a message.
+    pub fn gains_by_early_notes(&self) -> bool {
+        self.sent_ahead.is_any_released()
+    }
+
     pub(super) fn messages_and_sent_ahead(&mut self) -> (&mut VecDeque<Message>, &mut SentAhead) {
         (&mut self.messages, &mut self.sent_ahead)
     }
