@@ -30,7 +30,7 @@ impl EarlyNotes {
         self.noted = rank;
         let site = consensus.spec.site;
         for number in Vec::from_iter(ctx.host.stations.at(site)) {
-            let message = ToStation { session: ctx.session, request: HostRequest::EarlyNote(rank) };
+            let message = ToStation { session: ctx.session, request: HostRequest::Mark(rank) };
             ctx.act(Action::SendToStation { to: StationId { site, number }, message });
         }
     }

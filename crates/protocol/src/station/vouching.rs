@@ -25,7 +25,7 @@ impl<P: Clone> Station<P> {
     }
 
     /// It only raises a mark for which a source's note has been vouched, and so never opens, refills or grants anything.
-    pub(super) fn on_early_note(&mut self, session: SessionId, mark: Rank) {
+    pub(super) fn on_mark(&mut self, session: SessionId, mark: Rank) {
         let rises = |it: &StationRecord| it.generation == mark.generation && it.mark < Some(mark);
         if self.vouched_generations.get(&session) == Some(&mark.generation)
             && self.records.get(&session).is_some_and(|it| it.is_relied_on && rises(it))
