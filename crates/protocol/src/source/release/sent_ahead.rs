@@ -73,8 +73,13 @@ impl SentAhead {
         }
     }
 
-    pub fn is_any_released(&self) -> bool {
-        self.clients.values().any(|&it| it == Word::Comes)
+    /// The clients from whose stations word comes.
+    pub fn releasing(&self) -> impl Iterator<Item = ClientId> {
+        self.clients.iter().filter(|(_, word)| **word == Word::Comes).map(|(&client, _)| client)
+    }
+
+    pub fn inherit(&mut self, releasing: Vec<ClientId>) {
+        self.clients.extend(releasing.into_iter().map(|client| (client, Word::Comes)));
     }
 
     fn is_given_up(&self, now: Time, client: ClientId) -> bool {

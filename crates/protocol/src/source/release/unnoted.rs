@@ -138,7 +138,7 @@ impl Unnoted {
 
     /// They save only the time for which a station holds a message.
     pub fn gains_by_early_notes(&self) -> bool {
-        self.sent_ahead.is_any_released()
+        self.sent_ahead.releasing().next().is_some()
     }
 
     pub(super) fn messages_and_sent_ahead(&mut self) -> (&mut VecDeque<Message>, &mut SentAhead) {
@@ -203,6 +203,10 @@ impl Source {
         if !late.is_empty() {
             ctx.tell(me, to, MemberMessage::LateStations(late));
         }
+        let releasing = Vec::from_iter(self.unnoted.sent_ahead.releasing());
+        if !releasing.is_empty() {
+            ctx.tell(me, to, MemberMessage::Releasing(releasing));
+        }
         if let Some(held) = self.unnoted.take_emits(ctx.now) {
             ctx.tell(me, to, MemberMessage::Unnoted(held));
             for (station, report) in self.stations.answers_within(ctx.now, PASS_ON_WITHIN) {
@@ -219,6 +223,7 @@ impl Source {
         handover: &mut Handover,
     ) {
         self.unnoted.inherit(std::mem::take(&mut handover.unnoted));
+        self.unnoted.sent_ahead.inherit(std::mem::take(&mut handover.releasing));
         self.stations.inherit_late(std::mem::take(&mut handover.late_stations));
         if handover.early_answers.is_empty() {
             return;

@@ -18,12 +18,11 @@ impl Stations {
         if self.links.values().any(|it| it.needs_refill_since.is_some() || self.is_owed_revocations(it)) {
             return;
         }
-        for &voter in consensus
-            .crew()
-            .voters
-            .iter()
-            .filter(|it| self.in_range.contains(&it.host()) && !deferred.contains(it))
-        {
+        // A successor has yet to be told who is in range.
+        let is_in_range =
+            |voter: &MemberId| self.in_range.is_empty() || self.in_range.contains(&voter.host());
+        let voters = consensus.crew().voters.iter().filter(|&&it| it != consensus.me);
+        for voter in Vec::from_iter(voters.copied().filter(|it| is_in_range(it) && !deferred.contains(it))) {
             ctx.tell(consensus.me, voter, MemberMessage::SyncedAtSource(rank));
             self.offered = Some(rank);
         }
