@@ -16,6 +16,7 @@ mod crossing;
 mod damage;
 mod disputes;
 mod divergence;
+mod early_notes;
 mod effects;
 mod elections;
 mod endings;

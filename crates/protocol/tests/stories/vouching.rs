@@ -5,7 +5,7 @@ use statite_protocol::{End, Facts};
 use crate::stage::{HOP, NOTING, Pid, Stage};
 
 /// The first station holds the client's connection.
-fn at_a_station() -> (Stage, Pid) {
+pub fn at_a_station() -> (Stage, Pid) {
     let mut stage = Stage::without_clients();
     let pid = stage.join(1);
     stage.processes[pid].station = Some(0);
@@ -14,7 +14,7 @@ fn at_a_station() -> (Stage, Pid) {
 }
 
 /// In milliseconds, from an input to its output.
-fn latency(stage: &mut Stage, pid: Pid) -> u64 {
+pub fn latency(stage: &mut Stage, pid: Pid) -> u64 {
     let (start, outputs) = (stage.now, stage.processes[pid].outputs.len());
     stage.send(pid, "input");
     stage.run_until("the output has come", |stage| stage.processes[pid].outputs.len() > outputs);
@@ -145,7 +145,7 @@ fn waits(stage: &mut Stage, pid: Pid, interval: u64) -> Vec<u64> {
 /// T1403. The floor is a round trip to the source and one to a follower. On the stage, whatever passes between threads
 /// takes a step of 1 ms, however little it does. There is no slack beyond those steps, and only one is the stations'.
 #[test]
-fn at_a_station_no_input_waits_for_more_than_two_round_trips() {
+pub fn at_a_station_no_input_waits_for_more_than_two_round_trips() {
     let (floor, client, hosts, site_link) = (4 * HOP, 2, 3, 1);
     for interval in [1, 3, 20, 700] {
         let (mut stage, pid) = at_a_station();
