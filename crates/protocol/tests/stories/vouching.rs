@@ -143,15 +143,16 @@ fn waits(stage: &mut Stage, pid: Pid, interval: u64) -> Vec<u64> {
 }
 
 /// T1403. The floor is a round trip to the source and one to a follower. On the stage, whatever passes between threads
-/// takes a step of 1 ms, however little it does. There is no slack beyond those steps, and only one is the stations'.
+/// takes a step of 1 ms, however little it does: the client's sending and reading, the turn and the follower's sync, and
+/// the stations' sync and their link. There is no slack beyond those steps.
 #[test]
 fn at_a_station_no_input_waits_for_more_than_two_round_trips() {
-    let (floor, client, hosts, site_link) = (4 * HOP, 2, 3, 1);
+    let (floor, client, hosts, stations) = (4 * HOP, 2, 2, 2);
     for interval in [1, 3, 20, 700] {
         let (mut stage, pid) = at_a_station();
         let longest = waits(&mut stage, pid, interval).into_iter().max();
         assert!(
-            longest <= Some(floor + client + hosts + site_link),
+            longest <= Some(floor + client + hosts + stations),
             "{longest:?} ms, at one input in {interval} ms"
         );
     }
