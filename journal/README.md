@@ -110,6 +110,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Where a host runs its turns](live-path.md) | On the live thread only while that has time to spare. Core affinity is gone. Half the cost was missed |
 | [One tick for a station's clients](one-tick.md) | Event loops and one connection to each host made stations cheaper, and not hosts |
 | [Headsets at a station](headsets-at-a-station.md) | What an input costs on a WebSocket, and a scenario with 65 headsets at one station |
+| [The ground holds the log's tail](ground-tail/README.md) | Not chosen. Its prototype halved the median and left the pause, and its model has a silent loss |
 | [Joining a round's messages](joining-messages.md) | One buffer for each peer and lane, with no measurable gain |
 
 ## Testing
@@ -120,6 +121,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The time that CI takes](ci-time.md) | Its steps overlap, timed cases own their cores, and a quick run checks one change |
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |
 | [Modelling stations](modelling-stations.md) | Model checks of recoveries, marks under elections, and endings |
+| [Modelling outputs that wait at a station](modelling-vouches.md) | The rules hold through fences, takeovers and replaced stations. Early notes needed one more |
 | [The simulator's excuses](simulator-excuses.md) | Each is bounded, listed in the promises and counted. With the seeds and mutants that were run afterwards |
 | [Simulating stations](simulating-stations.md) | The simulator runs the real station, and draws its faults with the hosts' |
 | [Clients' records](clients-records.md) | Two independent checks, under power cuts and restarts on bad disks |
