@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{ClientMessage, HostMessage, Reason};
+use statite_protocol::wire::{ClientMessage, HostMessage, Reason, Released};
 use statite_protocol::{Client, ClientId, ClientSettings, Ending, HostId, Input, SessionId, Start, Time};
 use statite_simhost::Alarm;
 
@@ -77,6 +77,11 @@ impl Terminal {
 
     pub fn receive(&mut self, env: &Environment, from: HostId, message: HostMessage) {
         self.client.handle(env.time(), from, message);
+    }
+
+    /// It leaves at the next poll.
+    pub fn tell_of_release(&mut self, host: HostId, word: Released) {
+        self.outgoing.push((host, ClientMessage::Released(word)));
     }
 
     pub fn poll(&mut self, env: &mut Environment) {

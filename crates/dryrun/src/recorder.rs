@@ -126,6 +126,10 @@ impl<'a> Recorder<'a> {
         }
     }
 
+    pub fn on_release(&mut self, session: usize) {
+        self.sessions[session].report.released_at_station += 1;
+    }
+
     pub fn on_declined(&mut self, now: Duration, session: usize) {
         self.tell(now, session, format_args!("declined"));
         self.sessions[session].report.declined += 1;

@@ -40,6 +40,8 @@ pub struct SessionReport {
     /// The report keeps the old name as its key, for scripts that read it.
     #[serde(rename = "leaps")]
     pub delta_syncs: u32,
+    /// The messages that its client's station released, without a round trip to the source.
+    pub released_at_station: u32,
 }
 
 /// Why a session was refused.

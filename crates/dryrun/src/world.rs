@@ -93,6 +93,8 @@ impl<'a> World<'a> {
                 self.poll_client(session);
             }
             Event::ToStation { to, from, message } => self.tell_station(to, from, *message),
+            Event::Hold { session, from, message } => self.hold(session, from, *message),
+            Event::Vouches { from, vouches } => self.hear_vouches(from, vouches),
             Event::SyncStation(station) => self.sync_station(station),
             Event::Open(session) => self.open(session),
             Event::Close(session) => self.close(session),
@@ -169,7 +171,7 @@ impl<'a> World<'a> {
         }
     }
 
-    fn poll_client(&mut self, session: usize) {
+    pub fn poll_client(&mut self, session: usize) {
         self.terminals[session].poll(&mut self.env);
         while let Some(event) = self.terminals[session].client.next_event() {
             match event {
