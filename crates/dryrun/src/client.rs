@@ -67,6 +67,7 @@ impl Terminal {
         if now < env.setup.inputs(session).end && !costs.load.is_quiet(now - self.start) {
             let waiting = self.due - self.client.acknowledged().0;
             env.recorder.on_wait(env.now(), self.number, costs.step.mul_f64(waiting as f64));
+            env.recorder.sessions[self.number].latencies.on_due(now);
             (self.due, self.owed) = (self.due + 1, self.owed + 1);
         }
         while self.owed > 0 && self.client.offer(zeros(costs.input_bytes())).is_ok() {

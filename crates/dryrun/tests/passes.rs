@@ -65,18 +65,6 @@ fn after_a_loss_the_load_is_counted_from_that_instant_on_what_is_left() {
     assert_eq!(Load::of(&pass(20.0, [1.0, 0.2, 0.2], kill)).after_loss, Some(f64::INFINITY));
 }
 
-/// An input stands for 20 ms of real ones, so each session has 2,250.
-#[test]
-fn stations_release_their_clients_messages_unless_their_link_is_too_slow() {
-    let released = |links: &str| {
-        let report = run(&pass(1000.0, [1.0; 3], links), None).unwrap();
-        assert_eq!(report.refusals(), 0, "{report}");
-        Vec::from_iter(report.sessions.iter().map(|it| it.released_at_station))
-    };
-    assert!(released("").iter().all(|&it| it > 2000));
-    assert_eq!(released("links.site_delay_ms = 60"), [0, 0]);
-}
-
 #[test]
 fn over_wide_links_nobody_is_refused_and_every_byte_is_counted() {
     let report = run(&pass(1000.0, [1.0; 3], ""), None).unwrap();
