@@ -167,7 +167,10 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn into_reports(self) -> Vec<SessionReport> {
-        let report = |it: SessionRecord| SessionReport { median_above_floor_ms: it.latencies.median_ms(), ..it.report };
+        let report = |it: SessionRecord| SessionReport {
+            median_above_floor_ms: it.latencies.median_ms(),
+            ..it.report
+        };
         self.sessions.into_iter().map(report).collect()
     }
 }

@@ -23,7 +23,8 @@ pub(crate) struct Station {
 impl Station {
     fn new(own: u32) -> Self {
         let mut process = SimulatedStation::new(SYNC);
-        process.handle(Time::ZERO, StationInput::Site { own, listed: NUMBERS.into(), revoked: BTreeSet::new() });
+        process
+            .handle(Time::ZERO, StationInput::Site { own, listed: NUMBERS.into(), revoked: BTreeSet::new() });
         Self { process, alarm: Alarm::default() }
     }
 }

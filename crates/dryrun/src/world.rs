@@ -176,7 +176,9 @@ impl<'a> World<'a> {
         while let Some(event) = self.terminals[session].client.next_event() {
             match event {
                 ClientEvent::Refused(_) if !self.terminals[session].is_closed() => self.note_refusal(session),
-                ClientEvent::Acknowledged(through) => self.env.recorder.on_acknowledged(self.env.now(), session, through.0),
+                ClientEvent::Acknowledged(through) => {
+                    self.env.recorder.on_acknowledged(self.env.now(), session, through.0)
+                }
                 ClientEvent::Reopened => self.env.recorder.on_reopened(self.env.now(), session),
                 _ => {}
             }
