@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use statite_check::Floor;
-use statite_protocol::{Crew, Exclusion, Notice};
+use statite_protocol::{Crew, Exclusion, Notice, Term};
 use statite_sky::{HostId, Window};
 
 use crate::costs::STEP;
@@ -70,6 +70,10 @@ impl<'a> Recorder<'a> {
         if let Change::Kill(host) = change {
             self.sessions.iter_mut().for_each(|session| _ = session.hot.remove(&host));
         }
+    }
+
+    pub fn on_founded(&mut self, session: usize, founders: &[HostId]) {
+        self.sessions[session].floor.crew(Term(0), founders);
     }
 
     pub fn on_notice(&mut self, now: Duration, number: usize, host: HostId, notice: &Notice) {

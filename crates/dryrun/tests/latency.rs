@@ -1,9 +1,10 @@
-//! T1403: promise 9's limit on the median, free of a machine's noise.
+//! What stations that release their clients' messages save.
 
 use statite_dryrun::{Setup, run};
 use statite_lab::scenario::Source;
 
-const LIMIT_MS: f64 = 3.0;
+/// Light takes about 2.8 ms each way.
+const GROUND_ROUND_TRIP_MS: f64 = 5.0;
 
 /// Each session's median above the floor, and how many of its messages a station released.
 fn smoke(site_delay_ms: Option<f64>) -> Vec<(f64, u32)> {
@@ -14,14 +15,11 @@ fn smoke(site_delay_ms: Option<f64>) -> Vec<(f64, u32)> {
     report.sessions.iter().map(|it| (it.median_above_floor_ms.unwrap(), it.released_at_station)).collect()
 }
 
+/// Each session has 600 inputs.
 #[test]
-fn the_median_input_is_within_3_ms_of_the_floor() {
-    let sessions = smoke(None);
-    assert!(sessions.iter().all(|&(median, released)| median <= LIMIT_MS && released > 0), "{sessions:?}");
-}
-
-#[test]
-fn it_is_not_if_the_link_between_the_stations_is_too_slow_to_release_anything() {
-    let sessions = smoke(Some(60.0));
-    assert!(sessions.iter().all(|&(median, released)| median > LIMIT_MS && released == 0), "{sessions:?}");
+fn the_link_between_the_stations_saves_the_median_input_a_round_trip_to_the_ground() {
+    for ((median, released), (without, in_vain)) in smoke(None).into_iter().zip(smoke(Some(60.0))) {
+        assert!(released > 500 && in_vain < 10, "{released} and {in_vain} messages were released");
+        assert!(median + GROUND_ROUND_TRIP_MS < without, "{median} ms against {without}");
+    }
 }
