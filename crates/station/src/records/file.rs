@@ -76,6 +76,10 @@ impl RecordFile {
 
     /// The header is written afterwards, so it never claims more than is durable, whenever it reaches the disk.
     pub fn sync(&self) -> Result<(), StationError> {
+        static SYNCS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+        if !SYNCS.fetch_add(1, std::sync::atomic::Ordering::Relaxed).is_multiple_of(101) {
+            return self.file.sync_data().map_err(at(&self.path));
+        }
         let write_header = |()| self.file.write_all_at(&format::header(self.length), 0);
         self.file.sync_data().and_then(write_header).map_err(at(&self.path))
     }
