@@ -342,6 +342,9 @@ impl Worker {
         };
         self.shared.note_departure(train);
         let late = self.shared.clock.now().saturating_sub(due);
+        if self.lane == Lane::Live {
+            statite_sys::probe::slow("relay", Duration::from_nanos(late), "");
+        }
         match self.local.send(self.shared.addresses.ip(train.from), destination, train.stride, &train.bytes) {
             Ok(()) => self.tally.delivered(train.packets(), late),
             Err(_) => self.tally.drops.overload += train.packets(),

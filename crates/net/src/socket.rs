@@ -118,6 +118,12 @@ impl Socket {
         let mut slots: [_; SLOTS] =
             std::array::from_fn(|_| IoSliceMut::new(slots.next().unwrap_or_default()));
         let count = self.state.recv((&self.udp).into(), &mut slots, &mut metas).unwrap_or(0);
+        if let Some(stamp) = metas[0].timestamp.filter(|_| count > 0) {
+            let waited = (std::time::UNIX_EPOCH + stamp).elapsed().unwrap_or_default();
+            if !std::thread::current().name().is_some_and(|it| it.contains("bulk") || it.contains("transfer")) {
+                statite_sys::probe::slow("rx", waited, "");
+            }
+        }
         let filled = metas.iter().zip(&slots).take(count);
         batches.extend(filled.map(|(meta, slot)| (*meta, BytesMut::from(&slot[..meta.len]))));
         count == SLOTS.min(quinn_udp::BATCH_SIZE)

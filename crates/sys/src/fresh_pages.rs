@@ -16,6 +16,9 @@ const SLOW_FAULT: Duration = Duration::from_millis(1);
 /// Call it before overwriting the page at `memory[at]`, whose first byte it may change. If the system is slow to supply
 /// that page, all that `memory` still lacks comes in small pages.
 pub fn touch_page(memory: &mut [u8], at: usize) {
+    if crate::switch!("huge") {
+        return;
+    }
     let began = thread_time();
     // SAFETY: the pointer comes from a reference.
     unsafe { std::ptr::write_volatile(&mut memory[at], 0) };

@@ -31,6 +31,7 @@ impl Telemetry {
     }
 
     pub fn notice(&self, session: SessionId, notice: Notice) {
+        statite_sys::probe::note("notice", Default::default(), format!("{notice:?}").split([' ', '(']).next().unwrap_or(""));
         log(session, &notice);
         self.metrics.count(&notice);
         self.environment.observe(session, &notice);

@@ -54,6 +54,9 @@ impl RecordFile {
     /// The header is written afterwards, so it never claims more than is durable, whenever it reaches the disk.
     pub fn sync(&self) -> Result<(), StationError> {
         let write_header = |()| self.file.write_all_at(&format::header(self.length), 0);
-        self.file.sync_data().and_then(write_header).map_err(at(&self.path))
+        let began = std::time::Instant::now();
+        let synced = self.file.sync_data().and_then(write_header).map_err(at(&self.path));
+        statite_sys::probe::since("stsync", began, "");
+        synced
     }
 }

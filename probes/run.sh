@@ -1,0 +1,13 @@
+#!/bin/bash
+# run.sh STEP... Each call does the next step. A step is shell text; farm NAME SECONDS SWITCHES [ARGS] is the usual one.
+cd "$(dirname "$0")/.."; S=${S:-target/release/statite}
+farm() { n=$1 d=$2; rm -f /dev/shm/statite-x-*; for x in ${3//,/ }; do touch /dev/shm/statite-x-$x; done; echo "$n [$3]"; shift 3
+  : > /dev/shm/statite-probes; grep -E 'pgmajfault|compact_stall|thp_fault_alloc' /proc/vmstat > /tmp/vm0
+  $S run ${SCENARIO:-scenarios/farm.toml} --duration ${d}s --seed $RANDOM --out /tmp/$n "$@" > /tmp/$n.log 2>&1
+  mv /dev/shm/statite-probes /tmp/$n.probes
+  grep -E 'pgmajfault|compact_stall|thp_fault_alloc' /proc/vmstat | paste - /tmp/vm0 | awk '{printf "%s %d ", $1, $2-$4} END{print ""}'
+  python3 probes/late.py /tmp/$n.probes /tmp/$n ${WORST:-10} || tail -8 /tmp/$n.log; }
+trace() { (sleep $1; python3 probes/waits.py record $2 /dev/shm/t.data) & }
+report() { python3 probes/waits.py report /dev/shm/t.data 14; }
+i=$(( $(cat /tmp/step 2>/dev/null || echo 0) + 1 )); echo $i > /tmp/step
+eval "${!i}"; wait; true
