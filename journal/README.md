@@ -22,6 +22,9 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Repeated calls](repeated-calls.md) | Hosts follow a call across terms, so that the app gets its real answer |
 | [Answers across handovers](answers-across-handovers.md) | The successor fetches the old source's answer, and does not call again |
 | [Answers during a close](answers-during-a-close.md) | The app gets its answers before a close stops its turns |
+| [Calls at most once](calls-at-most-once.md) | A source logs its claim to a call before it sends it, and later sources ask that host |
+| [Services and their secrets](services-and-their-secrets.md) | The address is in the signed cluster file, and the secret in a file on each host |
+| [Long bodies](long-bodies.md) | A request's body is copied once and never logged. Answers are cut at 64 KiB |
 | [An input's outcome](input-outcomes.md) | In JavaScript it is the handler's promise, and nothing is guessed |
 | [Retransmitting to clients](outputs-over-datagrams.md) | The protocol does it over datagrams, because a transport that retransmits could emit after the fence |
 | [Clients that come, go and share a token](clients.md) | One process holds a token at a time, by a claim in the log |
@@ -106,6 +109,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Which measures against stalls pay](what-paid.md) | All five stay. The evidence is good for one, fair for one and weak for three |
 | [Where a host runs its turns](live-path.md) | On the live thread only while that has time to spare. Core affinity is gone. Half the cost was missed |
 | [One tick for a station's clients](one-tick.md) | Event loops and one connection to each host made stations cheaper, and not hosts |
+| [Headsets at a station](headsets-at-a-station.md) | What an input costs on a WebSocket, and a scenario with 65 headsets at one station |
 | [Joining a round's messages](joining-messages.md) | One buffer for each peer and lane, with no measurable gain |
 
 ## Testing
@@ -134,6 +138,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [One run on many machines](fleet.md) | The first machine aims each fault, and every machine carries out its part |
 | [The labs of a fleet](labs.md) | They share one secret, authenticate all that they exchange, and can rejoin a run |
 | [Running the 600 sessions](fleet-600.md) | One run on 216 machines served every input safely, and missed the limits on the pause, on catching up and on refusals |
+| [What bases add to the tail](bases-and-the-tail.md) | A fresh huge page can hold a core for 5 ms, so bases take small ones where that is so |
 | [Freeing memory slowly](freeing-memory.md) | A host can free apps' memory at a fixed rate, for virtual machines that stall when it is freed |
 | [Sizing a run](sizing.md) | `statite plan` adds up the forecast's copies under the layout that the lab would use |
 | [The console and the report](console.md) | They are one page, drawn from one view of the lab's events |
