@@ -3,7 +3,7 @@ import sys, json, bisect, re, collections as C, csv
 r = json.load(open(sys.argv[2] + '/report.json'))
 def q(s, *k): return '/'.join('-' if s[x] is None else f'{s[x]:.1f}' for x in k)
 print('seed', r['seed'], 'pause', r['pause_ms']['count'], q(r['pause_ms'], 'p50', 'p95', 'max'), 'switch', q(r['switch_ms'], 'p50', 'p95'), 'control', q(r['control_ms'], 'p50', 'p95', 'p99'),
-  'above', q(r['above_floor_ms'], 'p50', 'p99', 'p999'), 'us', round(r['cost_us_per_input']), 'lab', round(r['lab']['cores'], 1), 'refusals', r['refusals'])
+  'above', q(r['above_floor_ms'], 'p50', 'p99', 'p999'), 'us', round(r['cost_us_per_input']), 'lab', round(r['lab']['cores'], 1), 'refusals', r['refusals'], 'links late', q(r['lab']['emulator_lateness_ms'], 'p99', 'p999'))
 late, stalls, notices = [], [], []
 for l in open(sys.argv[1]):
     w = l.split(); t, d = float(w[0]), float(w[1])
@@ -39,7 +39,7 @@ for t, d, k, p, x in real: by[k].append(d)
 print('steps >1/3/5,max:', ', '.join(f"{k} {len(v)}/{sum(x > 3 for x in v)}/{sum(x > 5 for x in v)},{max(v):.0f}" for k, v in sorted(by.items(), key=lambda it: -sum(x > 3 for x in it[1]))[:11]))
 turns = [(d, float(x[0]), int(x[1])) for t, d, k, p, x in real if k == 'turn' and d > 3]
 if turns: print('turns>3: wall %.1f cpu %.1f events %.1f' % tuple(sum(c) / len(c) for c in zip(*turns)))
-print('>5 per 10 s:', [sum(1 for e, a, *_ in worst if e > 5 and i <= (a - begin) / 1e4 < i + 1) for i in range(int((end - begin) / 1e4) + 1)])
+#print('>5 per 10 s:', [sum(1 for e, a, *_ in worst if e > 5 and i <= (a - begin) / 1e4 < i + 1) for i in range(int((end - begin) / 1e4) + 1)])
 shown = []
 for e, a, k, top in sorted(worst, reverse=True):
     if len(shown) >= int(sys.argv[3]): break

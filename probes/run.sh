@@ -5,9 +5,10 @@ farm() { n=$1 d=$2; rm -f /dev/shm/statite-x-*; for x in ${3//,/ }; do touch /de
   : > /dev/shm/statite-probes; grep -E 'pgmajfault|compact_stall|thp_fault_alloc' /proc/vmstat > /tmp/vm0
   $S run ${SCENARIO:-scenarios/farm.toml} --duration ${d}s --seed $RANDOM --out /tmp/$n "$@" > /tmp/$n.log 2>&1
   mv /dev/shm/statite-probes /tmp/$n.probes
-  grep -E 'pgmajfault|compact_stall|thp_fault_alloc' /proc/vmstat | paste - /tmp/vm0 | awk '{printf "%s %d ", $1, $2-$4} END{print ""}'
+  grep -E 'pgmajfault|compact_stall|thp_fault_alloc' /proc/vmstat | paste - /tmp/vm0 | true
   python3 probes/late.py /tmp/$n.probes /tmp/$n ${WORST:-10} || tail -8 /tmp/$n.log; }
 trace() { (sleep $1; python3 probes/waits.py record $2 /dev/shm/t.data) & }
+why() { python3 probes/why.py /dev/shm/t.data /tmp/$1.probes 2>&1; }
 report() { python3 probes/waits.py report /dev/shm/t.data 14; }
 i=$(( $(cat /tmp/step 2>/dev/null || echo 0) + 1 )); echo $i > /tmp/step
 eval "${!i}"; wait; true

@@ -40,7 +40,7 @@ impl Pollers {
         while !shared.stopping.load(Relaxed) {
             let (worked, now) = (self.round(&mut inbox), shared.clock.now());
             meter.end_round(worked);
-            if !worked || (now > idle_at + BEHIND && self.behind.notify_one()) {
+            if !worked || (now > idle_at + BEHIND * if statite_sys::switch!("patient") { 7 } else { 1 } && self.behind.notify_one()) {
                 idle_at = now;
             }
         }

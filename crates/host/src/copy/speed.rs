@@ -39,7 +39,7 @@ impl Governor {
         let worked = thread_time().saturating_sub(work.had_run).as_secs_f64();
         let slower_by = worked / speed.clamp(LEAST_SPEED, 1.0) - worked;
         self.owed += slower_by.max(least.saturating_sub(work.began.elapsed()).as_secs_f64());
-        if self.owed >= LEAST_SLEEP {
+        if self.owed >= LEAST_SLEEP && !statite_sys::switch!("nogovernor") {
             let slept_at = Instant::now();
             thread::sleep(Duration::from_secs_f64(self.owed));
             self.owed = (self.owed - slept_at.elapsed().as_secs_f64()).max(-MOST_CREDIT);
