@@ -40,6 +40,9 @@ print('steps >1/3/5,max:', ', '.join(f"{k} {len(v)}/{sum(x > 3 for x in v)}/{sum
 turns = [(d, float(x[0]), int(x[1])) for t, d, k, p, x in real if k == 'turn' and d > 3]
 if turns: print('turns>3: wall %.1f cpu %.1f events %.1f' % tuple(sum(c) / len(c) for c in zip(*turns)))
 #print('>5 per 10 s:', [sum(1 for e, a, *_ in worst if e > 5 and i <= (a - begin) / 1e4 < i + 1) for i in range(int((end - begin) / 1e4) + 1)])
+parts = [list(map(int, s[4])) for s in stalls if s[2] == 'x-parts' and begin < s[0] < end]
+if parts: print(len(parts), 'rounds>2: recv handle mail poll act cpu events actions', *(sum(c) // len(c) for c in zip(*parts)))
+print('pauses', *sorted(f"{float(x['pause_ms']):04.1f}/{float(x['switch_ms']):.1f}/{float(x['gap_ms']):.1f}" for x in csv.DictReader(open(sys.argv[2] + '/handovers.csv')) if x['pause_ms'] and x['switch_ms'])[::-2])
 shown = []
 for e, a, k, top in sorted(worst, reverse=True):
     if len(shown) >= int(sys.argv[3]): break

@@ -191,7 +191,7 @@ impl Draft {
             self.unsynced += 1;
             let sync_is_slow =
                 self.quickest_sync.is_some_and(|sync| sync > SYNC_PER_PIECE * (self.unsynced + 1));
-            if !sync_is_slow || self.unsynced == MOST_UNSYNCED {
+            if (!sync_is_slow && !statite_sys::switch!("sync2m")) || self.unsynced == MOST_UNSYNCED {
                 let began = Instant::now();
                 self.file.sync()?;
                 self.quickest_sync = self.quickest_sync.into_iter().chain([began.elapsed()]).min();
