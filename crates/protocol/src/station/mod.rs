@@ -190,7 +190,7 @@ impl<P: Clone> Station<P> {
         let (mut check, mut is_refused) = (None, false);
         let may_act = match request {
             HostRequest::Holdings(holdings) => return self.on_holdings(now, *holdings),
-            HostRequest::EarlyNote(rank) => return self.on_early_note(session, rank),
+            HostRequest::Mark(rank) => return self.on_mark(session, rank),
             HostRequest::FromStation(other, message) => return self.on_catch_up(now, from, other, *message),
             HostRequest::Refill(ref refill) if refill.start != self.start => return,
             HostRequest::Refill(_) if !self.is_initialized() && !self.is_whole(&session) => {
