@@ -14,6 +14,7 @@ symbols() { perf report -i /dev/shm/p.data --stdio -n --sort dso 2>/dev/null | g
   perf report -i /dev/shm/p.data --stdio --sort sym 2>/dev/null | grep -v '^#' | sed -E 's/statite_//g; s/\[.\] //; s/[a-z_0-9]+::([a-z_0-9]+::)+/:/g; s/ +-  *- *$//' | tr -s ' ' | cut -c1-52 | head -$1
   perf report -i /dev/shm/p.data --stdio --sort sym 2>/dev/null | grep -v '^#' | awk '{k=$3; sub(/^</,"",k); sub(/::.*/,"",k); if ($2=="[k]") k="kernel"; else if ($3 !~ /::/) k="c"; s[k]+=$1} END{for(k in s) if (s[k]>1.5) printf "%s %.0f, ", k, s[k]}'; }
 headsets() { rm -f /dev/shm/statite-x-*; for x in ${1//,/ }; do touch /dev/shm/statite-x-$x; done; bash probes/headsets.sh; }
+demo() { SCENARIO=scenarios/demo.toml S="taskset -c 0-3 target/release/statite" farm "$@"; grep -A1 BROKEN /tmp/$1.log | cut -c1-120 | head -8; }
 report() { python3 probes/waits.py report /dev/shm/t.data 14; }
 i=$(( $(cat /tmp/step 2>/dev/null || echo 0) + 1 )); echo $i > /tmp/step
 eval "${!i}"; wait; true

@@ -140,7 +140,9 @@ impl Unnoted {
     pub fn gains_by_early_notes(&self) -> bool {
         static IS_ON: std::sync::LazyLock<bool> =
             std::sync::LazyLock::new(|| std::path::Path::new("/dev/shm/statite-x-early").exists());
-        *IS_ON && self.sent_ahead.is_any_released()
+        static ALWAYS: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::path::Path::new("/dev/shm/statite-x-always").exists());
+        *ALWAYS || (*IS_ON && self.sent_ahead.is_any_released())
     }
 
     pub(super) fn messages_and_sent_ahead(&mut self) -> (&mut VecDeque<Message>, &mut SentAhead) {
