@@ -8,6 +8,7 @@
 //! [`converted_closes`] has the closes that an earlier release may have let an operator give up.
 //! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
 //! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
+//! [`vouching`] has the messages that wait at a station until every awaited station has their mark.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
 //! must then find a counterexample: that shows both that the rule is needed and that the check can fail.
@@ -20,6 +21,7 @@ pub mod lease;
 pub mod marks;
 pub mod objections;
 pub mod replicas;
+pub mod vouching;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;
