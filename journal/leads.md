@@ -38,7 +38,6 @@ With a load average of over 100 on 32 cores, three tests in `fleet`, two in `lab
 
 ## Since `0362d81b`
 - `stored_types.rs` does not notice a new variant after about the 26th: `Note::EventGivenUp` left its fingerprint unchanged.
-- A dispute that a cached position has caused stays after the cache is mended (H918).
 - A refused `resume --drop-event` is repeated until `--wait` is over before the reason is shown.
 - A gateway that answers 401, 403 or 302 for a while makes a service that keeps a position pass for one that keeps none. It then cannot object if the crew and every station were put back.
 - `session close --json` says `closed: true`, with status 1, while a silent station could still let a rollback undo it.
@@ -102,3 +101,16 @@ By reading, unless it says otherwise:
 - An effect that succeeds only after a save was made is called again by a restore, under its key.
 - Seen once: a power cut during a restore left a session that had never run.
 - A worker's stack is not charged to the memory limit, and nor is a copy's. An absurdly long `deploy --wait` would overflow and panic.
+
+## Since marks travel with the outputs
+- [A dry run lacks the stations' link](dry-run-with-the-link.md). With it, draw 165 strands a session, so two cases may pass only for that lack. Seeds below 30,000,000,000 lack it too.
+- Nothing that decides a run checks the limit of 3 ms on the median (T1403).
+- `marks_on_the_way.py` first demanded 50 dropped messages, and now 10, since a source tries a silent link only every 300 ms. Its restart case freezes the other station so that messages are held, and no longer checks that any were.
+- R2060's change to recoveries has only a seed for a test. It, H918's fix and O2082's have had no second reader.
+- O1984's rule is in neither the model nor the simulator. The change to small pages has no test, and did not shorten the farm's tail.
+- The planted faults `call-before-note` and `release-on-one-vouch` have not been through `planted/run`. Four stories were seen to catch the second.
+- Never run: the Rust SDK's `closing` macro, and JavaScript's `inheritedCall`. Nobody has measured how long a call of 8 MiB stalls other inputs.
+- At a close, a call that is queued behind an unknown one is never reported to the app. The session waits as `unsaved`.
+- A deleted `configuration` beside an intact `disk-ids` counts as an old disk, and not as an emptied one (S901).
+- The lab's site link takes 0.1 ms, which is an assumption.
+- `docs/` has about 71,000 words, and three source files have over 600 lines: `wasm.rs`, `machine.rs` and `member/mod.rs`.
