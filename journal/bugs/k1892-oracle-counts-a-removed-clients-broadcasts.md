@@ -1,4 +1,4 @@
-Fixed. **K1892: the simulator's oracle went on giving broadcasts to a client that has been removed, and so could report a breach of safety where there is none.**
+Partly fixed. **K1892: the simulator's oracle went on giving broadcasts to a client that has been removed, and so could report a breach of safety where there is none.**
 
 Found by the lead, in 2 of [50,000 fresh seeds](../simulator-excuses.md#version-6).
 
@@ -15,6 +15,10 @@ It learns of a removal from `Expired`, `Barred`, or the event that tells the app
 
 That was only half of the second seed, which then owed 21 outputs. Its client belonged to a restored session's original, and first connected after its retention time had run out. The 21 were from before that, and promise 15 lets them go.
 `check_close` took it for a connected client. It now leaves out one that has been told of its removal, whose truth `judge_reason` checks.
+
+## What is left
+`check_close` also takes a client of the original for connected before it has begun to connect. In seed 22000000337 the close ends at 4.4 s, clients may begin until 5.8 s, and the trace has no event of that client. That is by the trace alone.
+`a_close_owes_nothing_to_a_client_that_has_yet_to_connect` is expected to fail.
 
 ## Test
 `the_oracle_gives_a_removed_client_no_broadcasts` runs both seeds.
