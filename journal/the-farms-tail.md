@@ -68,3 +68,14 @@ No farm run showed a shorter pause. One pair of demos of 24 s on four cores favo
 | The control | 8 at p95, and 8.6 with no disk | About 1 | A live thread with time to spare |
 
 Not tried: link-time optimisation, 64 KiB pieces for bases, and a station that writes its header less often.
+
+## Against `3b93b6a9`
+
+Three alternating pairs of `farm.toml` for 130 s, with seeds 93411 to 93413, 24 handovers each, and 1 to 7 s stolen. Every input was served, with no refusal. The floor is 12.8.
+
+| | Pause p50 | Pause p95 | Worst pause | Control p95 | Latency p50 | Latency p99 | µs an input |
+|---|---|---|---|---|---|---|---|
+| `3b93b6a9` | 6.2, 6.4, 7.2 | 11.5, 10.7, 17.5 | 15.3, 14.3, 19.2 | 10.3, 10.5, 16.5 | 24.2, 24.7, 24.6 | 27.6, 28.7, 28.7 | 123, 120, 121 |
+| `2a5c2d40` | 6.3, 6.2, 5.8 | 9.1, 7.1, 8.6 | 9.1, 7.2, 8.8 | 6.4, 6.5, 6.8 | 18.1, 18.0, 18.1 | 20.8, 20.8, 21.2 | 120, 119, 122 |
+
+The pause's p95 is now within 0.2 of that of the 100 ms around the fence, so what is left of it is the fence's own.
