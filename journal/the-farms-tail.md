@@ -79,3 +79,20 @@ Three alternating pairs of `farm.toml` for 130 s, with seeds 93411 to 93413, 24 
 | `2a5c2d40` | 6.3, 6.2, 5.8 | 9.1, 7.1, 8.6 | 9.1, 7.2, 8.8 | 6.4, 6.5, 6.8 | 18.1, 18.0, 18.1 | 20.8, 20.8, 21.2 | 120, 119, 122 |
 
 The pause's p95 is now within 0.2 of that of the 100 ms around the fence, so what is left of it is the fence's own.
+
+## At full length
+
+One run each of `04c38e32`, with seeds 93421 to 93423. On this path it differs from `2a5c2d40` only by a refactoring. Every input was served, with no refusal. **All three end in `FAILED`, and miss their targets.**
+
+| | Stolen | Planned handovers | Pause p50, p95, p99, worst | Control p95 | Median above the floor | µs an input | Target |
+|---|---|---|---|---|---|---|---|
+| `farm.toml`, 600 s | 65 | 119 | 6.6, 9.98, 19.0, 38.0 | 11.4 | 5.5 | 117 | 7 at p95, 10 at p99, and a median of 3.5 |
+| `crossing.toml`, 600 s | 8 | 82 | 8.6, 10.7, 28.4, 28.4 | 7.6 | 4.3 | 115 | 10 at p95 |
+| `demo.toml` on four cores | 0 | 12 | 9.5, 11.7, 11.7, 11.7 | 12.6 | 7.5 | 186 | 10 at p95, and a median of 3.5 |
+
+The farm kept the promise of 10 ms by 0.02, which is chance. Its worst pauses were not the fence's, whose worst was 12.6. The crossing's 69 far handovers paused for 11.6 at p95 against the early median.
+
+With headsets on WebSockets the farm's median was 5.87 above the floor, against 5.46 for the lab's clients. One station served 65 headsets with no refusal, at a median of 10.9, while the lab's load threads were saturated.
+Those were single runs of 35 s, on an earlier build with the probes and both reverted changes.
+
+The farm was not timed with the stations' link cut, or with a station dead.
