@@ -126,3 +126,17 @@ a forced close that an unconfirmed crew hears of (`heed_stations`), a confirmati
 | Refused after one fault | 8420009099, 2710008460, 2710010226, 5420018996, 5420023464, 5420024054 | Not traced |
 
 All four late reopenings are in seeds with live data, and so was a fifth, 8310002458, on `2783c236`. So they may be new.
+
+## With named services and the stations' link
+
+50,000 fresh seeds ran on `04c38e32`: 12,500 with the link from 32,000,000,000, as many harsh ones from 33,000,000,000, and as many with calls from 22,000,000,000. The rest were 7,500 from 8,540,000,000, of which the last third were harsh, and 2,500 each from 5,430,000,000 and 2,720,000,000. 22 failed.
+
+| Reports | Seeds | |
+|---|---|---|
+| A close that owes outputs | 22000000337 | The checker's error by its trace, [K1892](bugs/k1892-oracle-counts-a-removed-clients-broadcasts.md#what-is-left) |
+| The app is told of a call again | 22000003201 | [K2090](bugs/k2090-oracle-forgets-a-retelling.md) |
+| Not reopened within 5 s | 32000000849, 32000000855, 22000000742, 22000004671, 22000007332, 22000011653 | Not traced |
+| Neither served nor refused within 2 s | 33000000781 (harsh), 32000003853, 22000004798, 22000006217, 33000008520 (harsh), 32000011985 | Not traced |
+| Refused after one fault or none | 32000001889, 22000000240, 22000003921, 32000005596, 22000006091, 22000006436, 22000012269, 2720001887 | Not traced |
+
+Nineteen of the twenty misses on service are in the 37,500 seeds with calls or the link, and one is in the other 12,500. So those features, or the load that their seeds add, may make misses more frequent.
