@@ -72,7 +72,7 @@ fn sessions_move_and_lose_a_source_with_no_wrong_answer() {
         pause_ms/p95 control_ms/p95 hop_ms/p95 latency_ms/floor latency_ms/p999 stalls_per_session_hour \
         output_gap_ms/max faults/injected faults/never_triggered resume_s/count refusals catch_up_s/max \
         cost_us_per_input link/peak_use link/bytes_per_handover growth/link_bytes growth/open_files \
-        switch_ms/p95 bare_path_ms cells sessions_refused lab_us_per_input disk_mib_per_copy";
+        switch_ms/p95 bare_path_ms cells sessions_refused lab_us_per_input total_us_per_input disk_mib_per_copy";
     for key in promised.split_whitespace() {
         assert!(report.pointer(&format!("/{key}")).is_some(), "{key}");
     }
@@ -245,6 +245,21 @@ fn sessions_open_grow_fall_quiet_and_close_over_imperfect_links() {
     assert!(
         figure("/compute_us_per_input/measured") > 0.0 && figure("/compute_us_per_input/nominal") == 10.0
     );
+}
+
+#[test]
+fn no_fault_excuses_an_input_from_a_limit_on_latency() {
+    let smoke = Smoke::new();
+    let (status, printed) = smoke.run(&[
+        "duration=5s",
+        "faults=[{kind='stutter', runs_ms=50, period_ms=400, target='all', at='1s', for='2s'}]",
+        "expect={timing=false, faults=1, latency_max='300ms'}",
+    ]);
+    assert_eq!(status, Some(1), "{printed}");
+    let report = smoke.report();
+    assert_eq!(report["inputs"]["served"], report["inputs"]["offered"]);
+    assert_eq!(report["violations"].as_array().unwrap().len(), 1, "{printed}");
+    assert!(printed.contains("at worst, and the scenario allows 300ms"), "{printed}");
 }
 
 #[test]

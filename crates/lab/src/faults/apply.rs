@@ -8,6 +8,7 @@ use nix::sys::signal::Signal;
 use rand::Rng;
 use statite_emulator::{Harm, Parties, Party, Rule, RuleId};
 use statite_protocol::HostId;
+use statite_sky::SkyTime;
 
 use super::{FaultRunner, station};
 use crate::cluster::{HostDisk, HostProcess, StationProcess};
@@ -74,7 +75,7 @@ impl FaultRunner<'_> {
             match kind {
                 Kind::Kill { .. } => host.signal(Signal::SIGKILL),
                 Kind::PowerLoss {} => host.order(&Order::LosePower),
-                Kind::Freeze {} => host.signal(Signal::SIGSTOP),
+                Kind::Freeze {} | Kind::Stutter { .. } => host.signal(Signal::SIGSTOP),
                 Kind::FullDisk {} => host.change_conditions(|it| it.disk_full = true),
                 Kind::SlowDisk { sync_ms } => host.change_conditions(|it| it.sync_delay = millis(sync_ms)),
                 Kind::ClockJump { by_s } => host.change_conditions(|it| it.clock_offset_s += by_s),
@@ -127,6 +128,19 @@ impl FaultRunner<'_> {
         }
     }
 
+    /// Wakes and freezes the hosts of a stutter until it `ends`. Other faults need nothing while they last.
+    pub(super) fn keep_up(&self, active: &ActiveFault, ends: SkyTime) {
+        let Kind::Stutter { runs_ms, period_ms } = active.kind else { return };
+        let steps = [(period_ms - runs_ms, Signal::SIGCONT), (runs_ms, Signal::SIGSTOP)];
+        for (after_ms, signal) in steps.into_iter().cycle() {
+            let due = self.world.testbed.clock.now() + millis(after_ms);
+            if due >= ends || !self.sleep_until(due) {
+                return;
+            }
+            active.hosts.iter().for_each(|host| host.signal(signal));
+        }
+    }
+
     pub(super) fn heal(&self, active: &ActiveFault) -> Outcome {
         let testbed = &self.world.testbed;
         let disk_fault_hits: u64 = active.hosts.iter().map(|host| host.disk_fault_hits()).sum();
@@ -135,7 +149,7 @@ impl FaultRunner<'_> {
                 Kind::Kill { .. } | Kind::PowerLoss {} => {
                     host.start().map_err(|error| format!("{} could not be restarted: {error}", host.id))?;
                 }
-                Kind::Freeze {} => host.signal(Signal::SIGCONT),
+                Kind::Freeze {} | Kind::Stutter { .. } => host.signal(Signal::SIGCONT),
                 Kind::FullDisk {} => host.change_conditions(|it| it.disk_full = false),
                 Kind::SlowDisk { .. } => host.change_conditions(|it| it.sync_delay = Duration::ZERO),
                 Kind::ClockJump { by_s } => host.change_conditions(|it| it.clock_offset_s -= by_s),

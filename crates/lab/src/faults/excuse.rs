@@ -81,7 +81,14 @@ pub(super) fn spreads_to_new_members(kind: Kind) -> bool {
 }
 
 pub(super) fn delays_packets(kind: Kind) -> bool {
-    matches!(kind, Kind::Freeze {} | Kind::Duplicate { .. } | Kind::Reorder { .. } | Kind::Hold { .. })
+    matches!(
+        kind,
+        Kind::Freeze {}
+            | Kind::Stutter { .. }
+            | Kind::Duplicate { .. }
+            | Kind::Reorder { .. }
+            | Kind::Hold { .. }
+    )
 }
 
 #[cfg(test)]

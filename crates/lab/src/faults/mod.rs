@@ -24,6 +24,7 @@ use statite_sky::{CellId, SkyTime};
 use self::aim::Hold;
 use self::apply::Outcome;
 use self::excuse::Exposure;
+pub use self::plan::firings;
 use self::plan::{Firing, Plan};
 use crate::clock::Latch;
 use crate::feed::Event;
@@ -224,11 +225,14 @@ impl<'a> FaultRunner<'a> {
         feed.publish(Event::Fault { number, what, hosts, sessions });
 
         let followed = self.finish_applying(&active, random);
-        while self.sleep_until(ends.min(clock.now() + WATCH_EVERY)) && clock.now() < ends {
-            if excuse::spreads_to_new_members(fault.kind) {
-                self.expose(fault, aim, (clock.now(), ends), &mut hit);
+        thread::scope(|scope| {
+            scope.spawn(|| self.keep_up(&active, ends));
+            while self.sleep_until(ends.min(clock.now() + WATCH_EVERY)) && clock.now() < ends {
+                if excuse::spreads_to_new_members(fault.kind) {
+                    self.expose(fault, aim, (clock.now(), ends), &mut hit);
+                }
             }
-        }
+        });
         record.sessions = hit.into_iter().collect();
         record.healed_s = Some(clock.now().as_secs_f64());
         let healed = self.heal(&active);

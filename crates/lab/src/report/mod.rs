@@ -147,7 +147,11 @@ pub struct Report {
     /// The same for the stations that are processes of their own, if any is.
     #[serde(default)]
     pub station_us_per_input: Option<f64>,
+    /// The stations that are threads of the lab count here.
     pub lab_us_per_input: Option<f64>,
+    /// The three together, which shows whether work was saved or only moved.
+    #[serde(default)]
+    pub total_us_per_input: Option<f64>,
     #[serde(default)]
     pub compute_us_per_input: Compute,
     #[serde(default)]
@@ -211,6 +215,10 @@ impl Report {
             cost_us_per_input: ratio(evidence.cpu_s * 1e6, served),
             station_us_per_input: ratio(evidence.station_cpu_s * 1e6, served).filter(|&cost| cost > 0.0),
             lab_us_per_input: ratio(evidence.whole_lab_cpu_s * 1e6, served),
+            total_us_per_input: ratio(
+                (evidence.cpu_s + evidence.station_cpu_s + evidence.whole_lab_cpu_s) * 1e6,
+                served,
+            ),
             compute_us_per_input: Compute::of(&evidence.compute_us, &plans),
             lifetimes: Lifetimes::of(evidence, scenario, &plans),
             disk_mib_per_copy: disk_mib_per_copy(&evidence.peaks),

@@ -57,6 +57,8 @@ pub enum Kind {
     PowerLoss {},
     /// SIGSTOP, and SIGCONT when the fault is healed.
     Freeze {},
+    /// The host is frozen again and again, and runs for only so long in each period.
+    Stutter { runs_ms: f64, period_ms: f64 },
     /// Every write fails for lack of space.
     FullDisk {},
     /// Every sync takes this much longer.

@@ -303,6 +303,10 @@ impl Kind {
     fn validate(self, sky: &Sky) -> Checked {
         match self {
             Self::SlowDisk { sync_ms } => within("sync_ms", sync_ms, MILLIS),
+            Self::Stutter { runs_ms, period_ms } => {
+                within("period_ms", period_ms, 1.0..=60_000.0)?;
+                within("runs_ms", runs_ms, 0.0..=period_ms)
+            }
             Self::ClockJump { by_s } => within("by_s", by_s, -1e9..=1e9),
             Self::Speed { speed } => within("speed", speed, 0.001..=100.0),
             Self::Lose { chance } => within("chance", chance, SHARE),
