@@ -1,13 +1,10 @@
-//! The allocator for a process that hosts apps.
+//! Returns the allocator's free memory to the system.
 
 #![allow(unsafe_code)]
 
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t, mi_thread_init};
-/// Buffers are made on one thread and freed on another for every batch. The C library's allocator
-/// spent a quarter of the live thread's time on that.
-pub use mimalloc::MiMalloc as Heap;
 
 use crate::{Slices, prefer, spawn_after};
 
