@@ -23,6 +23,8 @@ pub(crate) struct Socket {
     udp: UdpSocket,
     state: UdpSocketState,
     address: SocketAddr,
+    /// What the kernel granted, its own overhead included.
+    pub receive_buffer_bytes: usize,
     slots: Vec<u8>,
     /// The kernel has refused a batch, as it does where the device cannot compute checksums.
     lacks_offload: bool,
@@ -38,6 +40,7 @@ impl Socket {
         state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
         Ok(Self {
             address: udp.local_addr()?,
+            receive_buffer_bytes: state.recv_buffer_size((&udp).into())?,
             udp,
             state,
             slots: vec![0; SLOTS * SLOT_BYTES],

@@ -1,18 +1,35 @@
 //! Sleeping until there is something to do.
 
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::time::TimeSpec;
 
 use super::{Acceptor, Endpoint};
 
+/// Bytes a second: two full links, with the kernel's overhead.
+const FASTEST_FILLING: f64 = 1.2e9;
+
 impl Endpoint {
     /// Sleeps until a packet arrives, a [`Waker`](crate::Waker) wakes it, a flush is due or `until` comes.
     /// It may return early. Follow it with `receive` and `flush`.
     pub fn wait(&mut self, until: Option<Instant>) {
         wait_any(&mut [self], until);
+    }
+
+    /// As `wait`, but packets gather without waking it: for `longest`, or less if the socket could not hold them.
+    pub fn wait_gathering(&mut self, longest: Duration, until: Option<Instant>) {
+        let longest =
+            longest.min(Duration::from_secs_f64(self.socket.receive_buffer_bytes as f64 / FASTEST_FILLING));
+        let deadlines = self.next_deadline().into_iter().chain(until);
+        let timeout =
+            deadlines.map(|at| at.saturating_duration_since(Instant::now())).fold(longest, Duration::min);
+        let fds = &mut [PollFd::new(self.waker.event_fd(), PollFlags::POLLIN)];
+        let is_signalled =
+            self.waker.begin_wait() && ppoll(fds, Some(TimeSpec::from_duration(timeout)), None) != Ok(0);
+        self.known_empty = false;
+        self.waker.end_wait(is_signalled);
     }
 
     /// As `wait`, but also ends when `readable` can be read or `writable` written.
