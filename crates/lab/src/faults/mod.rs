@@ -24,7 +24,6 @@ use statite_sky::{CellId, SkyTime};
 use self::aim::Hold;
 use self::apply::Outcome;
 use self::excuse::Exposure;
-pub use self::plan::firings;
 use self::plan::{Firing, Plan};
 use crate::clock::Latch;
 use crate::feed::Event;
