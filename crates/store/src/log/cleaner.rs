@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use statite_protocol::{Entry, SessionId};
+use statite_sys::{give_way, thread_time};
 
 use super::bounds::{self, BoundsFile};
 use super::catalog::SessionState;
@@ -26,6 +27,10 @@ const FACTS_AT_ONCE: usize = 64;
 const CARRY_BYTES: usize = 128 << 10;
 /// A spare can take longer to make than a busy log takes to fill one.
 const SPARES_AHEAD: usize = 3;
+/// Finding what can be reclaimed goes through the whole catalog, which takes milliseconds for a long log. While the disk has
+/// room, it is done again only after this many times what it took beyond `FREE_COUNT`.
+const REST_PER_COUNT: u32 = 200;
+const FREE_COUNT: Duration = Duration::from_micros(200);
 
 pub(super) struct Cleaner {
     bounds: BoundsFile,
@@ -33,6 +38,7 @@ pub(super) struct Cleaner {
     allowance: Allowance,
     is_failing: bool,
     next_pass: Instant,
+    next_count: Instant,
     follow_at: Instant,
 }
 
@@ -45,6 +51,7 @@ impl Cleaner {
             allowance: Allowance::default(),
             is_failing: false,
             next_pass: now,
+            next_count: now,
             follow_at: now,
         }
     }
@@ -74,7 +81,12 @@ impl Cleaner {
     fn pass(&mut self, shared: &Shared) {
         let in_use = shared.queue.last_taken().is_some_and(|at| at.elapsed() < spares::KEEP_FOR);
         self.bounds.create_if_missing(shared);
-        let outcome = run_pass(shared, in_use, &mut self.bounds, &mut self.allowance);
+        let rests = Instant::now() < self.next_count && !self.is_failing && !room::is_short(shared, true);
+        let outcome = if rests {
+            maintain_reserve(shared, in_use).and_then(|()| prepare_spares(shared, in_use))
+        } else {
+            self.run_pass(shared, in_use)
+        };
         if let (Err(error), false) = (&outcome, self.is_failing) {
             tracing::warn!(%error, "cannot reclaim or prepare log segments; will keep trying");
         }
@@ -82,30 +94,37 @@ impl Cleaner {
         let nearly_full = room::review(shared);
         self.next_pass =
             Instant::now() + if self.is_failing || nearly_full { RETRY } else { spares::KEEP_FOR };
+        if rests {
+            self.next_pass = self.next_pass.min(self.next_count);
+        }
+    }
+
+    fn run_pass(&mut self, shared: &Shared, in_use: bool) -> io::Result<()> {
+        let reserved = maintain_reserve(shared, in_use);
+        // Segments that are recycled can refill the reserve even on a disk that has no room at all.
+        let room = shared.disk.room(&shared.directory).unwrap_or(u64::MAX);
+        let is_full = reserved.is_err() || room < shared.settings.segment_bytes;
+        let (had_run, usage) = (thread_time(), Usage::of(shared));
+        self.next_count =
+            Instant::now() + (thread_time() - had_run).saturating_sub(FREE_COUNT) * REST_PER_COUNT;
+        let allowance = self.allowance.update(Instant::now(), usage.live + usage.peak);
+        let may_grow =
+            in_use && !is_full && room > allowance + wanted_room(&*shared.disk, &shared.directory, true);
+        let (allowed, kept) =
+            if may_grow { (allowance, usage.live + usage.peak) } else { (2 * usage.live, 0) };
+
+        let reclaimed = reclaim(shared, &usage, (!is_full).then_some(allowed), kept, &mut self.bounds);
+        let prepared = reserved.and_then(|()| prepare_spares(shared, in_use));
+        spares::expire(shared, spares_ahead(shared, in_use), kept).and(reclaimed).and(prepared)
     }
 }
 
-fn run_pass(
-    shared: &Shared,
-    in_use: bool,
-    bounds: &mut BoundsFile,
-    allowance: &mut Allowance,
-) -> io::Result<()> {
-    let reserved = maintain_reserve(shared, in_use);
-    // Segments that are recycled can refill the reserve even on a disk that has no room at all.
-    let room = shared.disk.room(&shared.directory).unwrap_or(u64::MAX);
-    let is_full = reserved.is_err() || room < shared.settings.segment_bytes;
-    let usage = Usage::of(shared);
-    let allowance = allowance.update(Instant::now(), usage.live + usage.peak);
-    let may_grow =
-        in_use && !is_full && room > allowance + wanted_room(&*shared.disk, &shared.directory, true);
-    let (allowed, kept) = if may_grow { (allowance, usage.live + usage.peak) } else { (2 * usage.live, 0) };
+fn spares_ahead(shared: &Shared, in_use: bool) -> usize {
+    if in_use { SPARES_AHEAD.min(1 + shared.catalog.lock().segments.len() / 4) } else { 0 }
+}
 
-    let reclaimed = reclaim(shared, &usage, (!is_full).then_some(allowed), kept, bounds);
-    let ahead = if in_use { SPARES_AHEAD.min(1 + usage.segments.len() / 4) } else { 0 };
-    let prepared =
-        (shared.spares.len()..ahead).filter(|_| reserved.is_ok()).try_for_each(|_| spares::make(shared));
-    spares::expire(shared, ahead, kept).and(reclaimed).and(reserved).and(prepared)
+fn prepare_spares(shared: &Shared, in_use: bool) -> io::Result<()> {
+    (shared.spares.len()..spares_ahead(shared, in_use)).try_for_each(|_| spares::make(shared))
 }
 
 /// A log gets its reserve with its first entries, and keeps it until it is idle and holds no session.
@@ -312,5 +331,6 @@ fn visit(shared: &Shared, mut visitor: impl FnMut(SessionId, &SessionState)) {
         if let Some(state) = shared.catalog.lock().sessions.get(&session) {
             visitor(session, state);
         }
+        give_way();
     }
 }

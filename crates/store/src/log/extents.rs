@@ -93,7 +93,7 @@ impl Extents {
             return;
         }
         // Nearly every run goes at the end, where it needs no search.
-        let before = if self.0.last_key_value().is_some_and(|(_, last)| last.indexes.end <= indexes.start) {
+        let before = if self.ends_before(indexes.start) {
             self.0.last_entry().map(|last| last.into_mut())
         } else {
             self.remove(indexes.clone());
@@ -125,7 +125,14 @@ impl Extents {
         }
     }
 
+    fn ends_before(&self, index: Index) -> bool {
+        self.0.last_key_value().is_some_and(|(_, last)| last.indexes.end <= index)
+    }
+
     pub fn remove(&mut self, indexes: Range<Index>) {
+        if self.ends_before(indexes.start) {
+            return;
+        }
         while let Some((&first, extent)) = self.0.range(..indexes.end).next_back()
             && extent.indexes.end.min(indexes.end) > indexes.start
         {

@@ -72,7 +72,7 @@ pub(crate) use recovery::Recovered;
 use reserve::Reserve;
 pub use segment::VERSION as LOG_VERSION;
 use spares::Spares;
-use writer::Writer;
+use writer::WriterState;
 
 pub const MAX_BATCH_BYTES: usize = 128 << 20;
 pub const MAX_BACKLOG_BYTES: usize = 1 << 30;
@@ -84,7 +84,7 @@ const _: () = assert!(MAX_BATCH_BYTES <= MAX_BACKLOG_BYTES);
 const _: () = assert!(MAX_SEGMENT_SETTING + MAX_BATCH_BYTES as u64 / 4 * 5 <= segment::MAX_BYTES);
 const MAX_WAITING_READS: usize = 1024;
 
-/// What the log reports, from its own threads.
+/// What the log reports, from its own threads or from one that [syncs](Log::syncer) it.
 #[derive(Debug)]
 pub enum LogEvent {
     /// Every batch up to this ticket is durable, and can be read.
@@ -129,6 +129,7 @@ struct Shared {
     directory: PathBuf,
     settings: Settings,
     queue: Queue,
+    writer_state: Mutex<WriterState>,
     /// Never held across a call to the disk.
     catalog: Mutex<Catalog>,
     /// Describes the last frames, for the next. Only the holder of the head uses it.
@@ -156,6 +157,11 @@ impl Shared {
     /// Adds the last record of a frame.
     fn end_frame(&self, frame: &mut Vec<u8>) {
         self.previous.lock().encode(SessionId([0; 16]), frame);
+    }
+
+    fn sync_by(&self, due: Instant) {
+        self.queue.start_by(due);
+        self.writer.wake();
     }
 
     fn wake_cleaner(&self) {
@@ -206,6 +212,7 @@ impl Log {
             directory: directory.to_owned(),
             settings,
             queue: Queue::default(),
+            writer_state: Mutex::default(),
             catalog: Mutex::new(catalog),
             previous: Mutex::new(Record::Nothing),
             spares: Spares::default(),
@@ -213,7 +220,7 @@ impl Log {
             warning: room::Warning::default(),
             damage: damage::Tracker::new(damaged.then_some(newest)),
             file_pool,
-            writer: Shared::chore(own, "log-writer", |shared| Writer::new(shared).run().and(None)),
+            writer: Shared::chore(own, "log-writer", |shared| writer::run(shared).and(None)),
             cleaner: Shared::chore(own, "log-cleaner", move |shared| cleaner.step(shared)),
             wants_pass: AtomicBool::default(),
             steps: RwLock::default(),
@@ -237,7 +244,34 @@ impl Log {
         writes: Vec<(SessionId, Write)>,
         longest_delay: Duration,
     ) -> Result<(), Refused> {
-        self.shared.queue.push(ticket, writes, longest_delay).inspect(|()| self.shared.writer.wake())
+        self.queue(ticket, &writes).inspect(|()| self.sync_by(Instant::now() + longest_delay))
+    }
+
+    /// The first half of [`submit`](Self::submit), for a caller that keeps the time itself. It wakes no thread.
+    pub fn queue(&self, ticket: Ticket, writes: &[(SessionId, Write)]) -> Result<(), Refused> {
+        self.shared.queue.push(ticket, writes)
+    }
+
+    /// Has the log's own thread start to sync what is queued by then.
+    pub fn sync_by(&self, due: Instant) {
+        self.shared.sync_by(due);
+    }
+
+    /// Returns a function that syncs what is queued on the calling thread, unless another is writing. That saves two
+    /// wake-ups. It waits for as long as the disk hangs or fails, or until the log is dropped.
+    pub fn syncer(&self) -> impl FnOnce() + use<> {
+        let shared = self.shared.clone();
+        move || {
+            let _running = shared.steps.read();
+            let Some(mut state) = shared.writer_state.try_lock() else {
+                return shared.sync_by(Instant::now());
+            };
+            writer::write_next(&shared, &mut state);
+            drop(state);
+            shared.queue.hand_back();
+            // It lets go of the head once the log is idle.
+            shared.writer.wake();
+        }
     }
 
     /// Reads synced entries from `from` on, up to about `max_bytes`, and waits for them.

@@ -49,9 +49,9 @@ impl State {
     fn pop_frame(&mut self, now: Instant, most_bytes: usize) -> Vec<Batch> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         while let Some(batch) =
-            self.batches.pop_front_if(|next| bytes == 0 || bytes + next.bytes <= most_bytes)
+            self.batches.pop_front_if(|next| bytes == 0 || bytes + next.bytes() <= most_bytes)
         {
-            bytes += batch.bytes;
+            bytes += batch.bytes();
             batches.push(batch);
         }
         self.bytes -= bytes;
@@ -63,18 +63,13 @@ impl State {
 }
 
 impl Queue {
-    pub fn push(
-        &self,
-        ticket: Ticket,
-        writes: Vec<(SessionId, Write)>,
-        longest_delay: Duration,
-    ) -> Result<(), Refused> {
-        let due = Instant::now() + longest_delay;
-        let batches = Batch::new(Some(ticket), writes).split_if_too_large();
-        if let Some(batch) = batches.iter().find(|it| it.bytes > MAX_BATCH_BYTES) {
-            return Err(Refused::TooLarge(batch.bytes));
+    /// The batch goes in the next frame, but does not cause one.
+    pub fn push(&self, ticket: Ticket, writes: &[(SessionId, Write)]) -> Result<(), Refused> {
+        let batches = Batch::new(ticket, writes).split_if_too_large();
+        if let Some(batch) = batches.iter().find(|it| it.bytes() > MAX_BATCH_BYTES) {
+            return Err(Refused::TooLarge(batch.bytes()));
         }
-        let bytes: usize = batches.iter().map(|it| it.bytes).sum();
+        let bytes: usize = batches.iter().map(Batch::bytes).sum();
         let mut state = self.state.lock();
         if state.bytes + bytes > MAX_BACKLOG_BYTES {
             return Err(Refused::Backlog(state.bytes));
@@ -82,44 +77,61 @@ impl Queue {
         state.may_free_space |= batches.iter().any(Batch::frees_space);
         state.batches.extend(batches);
         state.bytes += bytes;
+        Ok(())
+    }
+
+    /// Has the writer start a frame by then.
+    pub fn start_by(&self, due: Instant) {
+        let mut state = self.state.lock();
         // Waking a thread costs more than the rest of this function, so the writer is woken only if its
         // deadline moves earlier.
         if state.due.is_none_or(|earlier| due < earlier) {
             state.due = Some(due);
             drop(state);
-            self.changed.notify_one();
+            self.changed.notify_all();
         }
-        Ok(())
     }
 
     /// The cleaner has one carry outstanding at a time. It is dropped if the queue is closed.
     pub fn push_carry(&self, carry: Carry) {
         let mut state = self.state.lock();
         state.carry = (!state.closed).then_some(carry);
-        self.changed.notify_one();
+        self.changed.notify_all();
     }
 
-    /// Waits until the writer has something to do. `None` once closed, or if nothing has come for `patience`.
-    pub fn take(&self, most_bytes: usize, patience: Duration) -> Option<(Option<Carry>, Vec<Batch>)> {
+    /// Waits until the writer has something to do. False if nothing has come for `patience`, and `None` once closed.
+    pub fn wait(&self, patience: Duration) -> Option<bool> {
         let mut state = self.state.lock();
         while !state.closed {
-            let now = Instant::now();
-            if state.carry.is_some() || state.due.is_some_and(|due| due <= now) {
-                return Some((state.carry.take(), state.pop_frame(now, most_bytes)));
+            if state.carry.is_some() || state.due.is_some_and(|due| due <= Instant::now()) {
+                return Some(true);
             } else if let Some(due) = state.due {
                 self.changed.wait_until(&mut state, due);
             } else if self.changed.wait_for(&mut state, patience).timed_out() {
-                break;
+                return Some(false);
             }
         }
         None
+    }
+
+    /// What the next frame is to hold. `None` once closed.
+    pub fn take(&self, most_bytes: usize) -> Option<(Option<Carry>, Vec<Batch>)> {
+        let mut state = self.state.lock();
+        (!state.closed).then(|| (state.carry.take(), state.pop_frame(Instant::now(), most_bytes)))
+    }
+
+    /// For a thread that has written a frame in the writer's place. The writer does any more that is due.
+    pub fn hand_back(&self) {
+        if self.state.lock().due.is_some() {
+            self.changed.notify_all();
+        }
     }
 
     /// Returns batches that there was no room for to the front.
     pub fn put_back(&self, batches: Vec<Batch>) {
         let mut state = self.state.lock();
         for batch in batches.into_iter().rev() {
-            state.bytes += batch.bytes;
+            state.bytes += batch.bytes();
             state.may_free_space |= batch.frees_space();
             state.batches.push_front(batch);
             state.due = Some(Instant::now());
@@ -132,12 +144,11 @@ impl Queue {
         if !state.may_free_space {
             return None;
         }
-        let writes = releases::extract(&mut state.batches);
-        let left = state.batches.drain(..).map(|batch| Batch::new(batch.ticket, batch.writes));
-        state.batches = left.filter(|batch| batch.ticket.is_some() || !batch.writes.is_empty()).collect();
-        state.bytes = state.batches.iter().map(|batch| batch.bytes).sum();
+        let released = releases::extract(&mut state.batches);
+        state.batches.retain(|batch| batch.ticket.is_some() || !batch.records.is_empty());
+        state.bytes = state.batches.iter().map(Batch::bytes).sum();
         state.may_free_space = state.batches.iter().any(Batch::frees_space);
-        Some(Batch::new(None, writes))
+        Some(released)
     }
 
     /// Waits for `time`, or less if the cleaner has something to write. `None` once closed.
@@ -162,6 +173,6 @@ impl Queue {
     pub fn close(&self) {
         let mut state = self.state.lock();
         (state.closed, state.carry) = (true, None);
-        self.changed.notify_one();
+        self.changed.notify_all();
     }
 }

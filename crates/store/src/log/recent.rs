@@ -46,7 +46,7 @@ impl Recent {
         Record::Previous {
             segment: span.segment,
             offset,
-            sessions: self.sessions.clone().into_iter().collect(),
+            sessions: self.sessions.iter().map(|(&session, &last)| (session, last)).collect(),
         }
     }
 }

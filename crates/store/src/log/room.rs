@@ -37,7 +37,7 @@ fn report(shared: &Shared, warned: &mut bool, short: bool) {
 }
 
 /// Spares count as room.
-fn is_short(shared: &Shared, warned: bool) -> bool {
+pub(super) fn is_short(shared: &Shared, warned: bool) -> bool {
     let spare = shared.spares.len() as u64 * shared.settings.segment_bytes;
     let wanted = wanted_room(&*shared.disk, &shared.directory, warned);
     // A quota shows only in that the log has had to take from its reserve.

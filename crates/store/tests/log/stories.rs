@@ -1,7 +1,7 @@
 //! Behaviour that a random history would not pin down.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::{Entry, Index, Stored, Ticket, Write};
@@ -217,4 +217,34 @@ fn a_batch_that_is_oversized_only_with_all_its_sessions_is_written() {
     assert!(host.settle());
     let host = host.lose_power(1);
     assert!((0..17).all(|number| host.entries(session(number), 1) == std::slice::from_ref(&large)));
+}
+
+#[test]
+fn a_caller_that_syncs_for_itself_has_the_report_when_it_returns() {
+    let host = Host::start(MemoryDisk::default());
+    let entries = vec![entry(at(1, 1), 100)];
+    host.store.log.queue(Ticket(1), &[(session(1), Write::Append(entries.clone()))]).unwrap();
+    assert!(host.events.is_empty(), "queueing starts no sync");
+
+    host.store.log.syncer()();
+    assert!(matches!(host.events.try_recv(), Ok(LogEvent::Synced(Ticket(1)))));
+    assert_eq!(host.lose_power(1).entries(session(1), 1), entries);
+}
+
+#[test]
+fn batches_stay_in_order_when_the_caller_and_the_writer_both_sync() {
+    let mut host = Host::start(MemoryDisk::default());
+    let entries = Vec::from_iter((1..=300).map(|index| entry(at(1, index), 900)));
+    for (count, entry) in entries.iter().enumerate() {
+        host.submitted.0 += 1;
+        host.store.log.queue(host.submitted, &[(session(1), Write::Append(vec![entry.clone()]))]).unwrap();
+        // Twenty batches are more than one frame takes, so the writer has to finish what the caller began.
+        match count % 30 {
+            0..5 => host.store.log.sync_by(Instant::now()),
+            5..10 | 29 => host.store.log.syncer()(),
+            _ => {}
+        }
+    }
+    assert!(host.settle());
+    assert_eq!(host.lose_power(2).entries(session(1), 1), entries);
 }
