@@ -100,7 +100,8 @@ impl Worker {
 
     /// Given a core of its own, it never sleeps: it is on time, and no sender pays for waking it.
     pub fn run(mut self, core: Option<usize>) {
-        let polls = core.is_some_and(|core| move_to(core).is_ok());
+        let polls = core.is_some_and(|core| move_to(core).is_ok())
+            && !std::env::var("LAB").unwrap_or_default().contains('r');
         let mut polling = polls.then(|| self.shared.idle_times.meter());
         // By default the kernel may oversleep by 50 µs. If it refuses, the record shows the lateness.
         _ = nix::sys::prctl::set_timerslack(1);
