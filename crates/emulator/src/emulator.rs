@@ -14,6 +14,7 @@ use crate::clock::Clock;
 use crate::departures::Departure;
 use crate::gateway::Gateways;
 use crate::link::Links;
+use crate::pollers::{Pollers, SOCKETS_PER_POLLER};
 use crate::port::{self, Port};
 use crate::routes::Routes;
 use crate::rule::Rules;
@@ -37,7 +38,11 @@ impl Emulator {
         let hosts = sky.host_count();
         settings.validate(hosts as usize)?;
         let claim = Claim::any()?;
-        let local = [Port::on_loopback(settings.live_threads)?, Port::on_loopback(settings.bulk_threads)?];
+        let live_sockets = match settings.live_cores.len() {
+            0 => settings.live_threads,
+            pollers => pollers * SOCKETS_PER_POLLER,
+        };
+        let local = [Port::on_loopback(live_sockets)?, Port::on_loopback(settings.bulk_threads)?];
         let relay_ports = [local[0][0].number()?, local[1][0].number()?];
         let clock = Clock::new(settings.epoch);
         let routes = Routes::new(sky.clone(), clock, settings.impairments.clone());
@@ -84,13 +89,19 @@ impl Emulator {
             trunk = Port::on(address, local.len()).map_err(|source| Error::Trunk { address, source })?;
             self.ports.push(address.port());
         }
-        for (index, local) in local.into_iter().enumerate() {
-            let worker = Worker::new(self.shared.clone(), lane, index, local, trunk.pop());
-            let name = format!("relay-{lane:?}-{index}").to_lowercase();
-            let core = self.shared.settings.live_cores.get(index).copied().filter(|_| lane == Lane::Live);
-            self.spawn(name, move |_| worker.run(core))?;
+        let new = |(index, local)| Worker::new(self.shared.clone(), lane, index, local, trunk.pop());
+        let workers: Vec<_> = local.into_iter().enumerate().map(new).collect();
+        let name = |index| format!("relay-{lane:?}-{index}").to_lowercase();
+        let cores = self.shared.settings.live_cores.clone();
+        if lane != Lane::Live || cores.is_empty() {
+            let mut workers = workers.into_iter().enumerate();
+            return workers.try_for_each(|(index, worker)| self.spawn(name(index), |_| worker.run()));
         }
-        Ok(())
+        let pollers = Arc::new(Pollers::new(workers.into_iter()));
+        cores.into_iter().enumerate().try_for_each(|(index, core)| {
+            let pollers = pollers.clone();
+            self.spawn(name(index), move |shared| pollers.poll(index, core, shared))
+        })
     }
 
     pub fn addresses(&self) -> Addresses {

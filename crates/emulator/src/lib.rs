@@ -28,6 +28,7 @@ mod link;
 mod link_usage;
 mod path;
 mod path_cache;
+mod pollers;
 mod polling;
 mod port;
 mod record;

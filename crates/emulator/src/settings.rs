@@ -43,7 +43,7 @@ pub struct Settings {
     /// The largest packet that links carry, its 28 bytes of IP and UDP headers included.
     pub mtu: usize,
     pub live_threads: usize,
-    /// Cores that nothing else runs on. A live thread that has one polls there instead of sleeping.
+    /// Cores that nothing else runs on. If there are any, one live thread polls on each, whatever `live_threads` says.
     pub live_cores: Vec<usize>,
     pub bulk_threads: usize,
     /// `None` when everything runs on this machine.

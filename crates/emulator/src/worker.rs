@@ -1,4 +1,4 @@
-//! One relay thread. Read from [`Worker::admit`] down to follow a packet.
+//! The work for one of the relay's sockets. Read from [`Worker::admit`] down to follow a packet.
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use quinn_udp::{BATCH_SIZE, RecvMeta};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
-use rustix::thread::{CpuSet, sched_setaffinity};
 use statite_sky::RouteNumber;
 
 use crate::Lane;
@@ -78,6 +77,7 @@ pub(crate) struct Worker {
     last_due: FxHashMap<(Endpoint, Endpoint, RouteNumber), Nanos>,
     random: SmallRng,
     tally: Tally,
+    next_housekeeping: Nanos,
 }
 
 impl Worker {
@@ -95,35 +95,33 @@ impl Worker {
             last_sent: 0,
             last_due: FxHashMap::default(),
             tally: Tally::new(lane),
+            next_housekeeping: 0,
         }
     }
 
-    /// Given a core of its own, it never sleeps: it is on time, and no sender pays for waking it.
-    pub fn run(mut self, core: Option<usize>) {
-        let polls = core.is_some_and(|core| move_to(core).is_ok())
-            && !std::env::var("LAB").unwrap_or_default().contains('r');
-        let mut polling = polls.then(|| self.shared.idle_times.meter());
+    /// On a thread of its own, which sleeps between packets.
+    pub fn run(mut self) {
         // By default the kernel may oversleep by 50 µs. If it refuses, the record shows the lateness.
         _ = nix::sys::prctl::set_timerslack(1);
         let mut inbox = Inbox::new();
-        let mut next_housekeeping = 0;
         while !self.shared.stopping.load(Relaxed) {
-            let mut worked = self.take_due_steps();
-            let received = self.receive(&mut inbox);
-            worked |= self.take_due_steps() || received > 0;
-            let now = self.shared.clock.now();
-            if now >= next_housekeeping {
-                next_housekeeping = now + HOUSEKEEPING;
-                self.do_housekeeping(now);
-            }
-            match &mut polling {
-                Some(meter) => meter.end_round(worked),
-                None if received < BATCH_SIZE => self.wait(),
-                None => {}
+            if self.round(&mut inbox) != Some(BATCH_SIZE) {
+                self.wait();
             }
         }
-        let second = self.shared.second(self.shared.clock.now());
-        self.tally.publish(second, &mut self.shared.record.lock());
+    }
+
+    /// Returns how many datagrams it received, or `None` if it had no work at all.
+    pub fn round(&mut self, inbox: &mut Inbox) -> Option<usize> {
+        let mut worked = self.take_due_steps();
+        let received = self.receive(inbox);
+        worked |= self.take_due_steps() || received > 0;
+        let now = self.shared.clock.now();
+        if now >= self.next_housekeeping {
+            self.next_housekeeping = now + HOUSEKEEPING;
+            self.do_housekeeping(now);
+        }
+        worked.then_some(received)
     }
 
     fn do_housekeeping(&mut self, now: Nanos) {
@@ -350,6 +348,13 @@ impl Worker {
     }
 }
 
+impl Drop for Worker {
+    fn drop(&mut self) {
+        let second = self.shared.second(self.shared.clock.now());
+        self.tally.publish(second, &mut self.shared.record.lock());
+    }
+}
+
 impl Step {
     fn weight(&self) -> usize {
         match self {
@@ -359,10 +364,4 @@ impl Step {
             Step::Flush { .. } => 0,
         }
     }
-}
-
-fn move_to(core: usize) -> rustix::io::Result<()> {
-    let mut only = CpuSet::new();
-    only.set(core);
-    sched_setaffinity(None, &only)
 }
