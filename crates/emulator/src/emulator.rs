@@ -14,7 +14,7 @@ use crate::clock::Clock;
 use crate::departures::Departure;
 use crate::gateway::Gateways;
 use crate::link::Links;
-use crate::pollers::{Pollers, sockets_per_poller};
+use crate::pollers::{Pollers, SOCKETS_PER_POLLER};
 use crate::port::{self, Port};
 use crate::routes::Routes;
 use crate::rule::Rules;
@@ -40,7 +40,7 @@ impl Emulator {
         let claim = Claim::any()?;
         let live_sockets = match settings.live_cores.len() {
             0 => settings.live_threads,
-            pollers => pollers * sockets_per_poller(),
+            pollers => pollers * SOCKETS_PER_POLLER,
         };
         let local = [Port::on_loopback(live_sockets)?, Port::on_loopback(settings.bulk_threads)?];
         let relay_ports = [local[0][0].number()?, local[1][0].number()?];
@@ -95,8 +95,7 @@ impl Emulator {
         let cores = self.shared.settings.live_cores.clone();
         if lane != Lane::Live || cores.is_empty() {
             let mut workers = workers.into_iter().enumerate();
-            return workers
-                .try_for_each(|(index, mut worker)| self.spawn(name(index), move |_| worker.run()));
+            return workers.try_for_each(|(index, worker)| self.spawn(name(index), |_| worker.run()));
         }
         let pollers = Arc::new(Pollers::new(workers.into_iter()));
         cores.into_iter().enumerate().try_for_each(|(index, core)| {

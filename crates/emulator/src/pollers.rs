@@ -15,9 +15,7 @@ use crate::port::Inbox;
 use crate::shared::Shared;
 use crate::worker::Worker;
 
-pub(crate) fn sockets_per_poller() -> usize {
-    if std::env::var("LAB").unwrap_or_default().contains('s') { 3 } else { 1 }
-}
+pub(crate) const SOCKETS_PER_POLLER: usize = 3;
 
 /// A socket that has not been served for this long is open to any thread. Until then its packets stay in one core's cache.
 const NEGLECTED_AFTER: Nanos = 30 * MICROSECOND;
@@ -41,10 +39,7 @@ impl Pollers {
         only.set(core);
         // If the kernel refuses, the record shows any lateness.
         _ = sched_setaffinity(None, &only);
-        let own = &self.0[index * sockets_per_poller()..][..sockets_per_poller()];
-        if std::env::var("LAB").unwrap_or_default().contains('r') {
-            return own[0].worker.lock().run();
-        }
+        let own = &self.0[index * SOCKETS_PER_POLLER..][..SOCKETS_PER_POLLER];
         let (mut meter, mut inbox) = (shared.idle_times.meter(), Inbox::new());
         while !shared.stopping.load(Relaxed) {
             let mut worked = false;
@@ -53,7 +48,7 @@ impl Pollers {
                 meter.end_round(served);
                 worked |= served;
             }
-            if !worked && own.len() > 1 {
+            if !worked {
                 let now = shared.clock.now();
                 for socket in self.0.iter().filter(|it| it.served_at.load(Relaxed) + NEGLECTED_AFTER < now) {
                     meter.end_round(socket.serve(&mut inbox, shared));

@@ -100,7 +100,7 @@ impl Worker {
     }
 
     /// On a thread of its own, which sleeps between packets.
-    pub fn run(&mut self) {
+    pub fn run(mut self) {
         // By default the kernel may oversleep by 50 µs. If it refuses, the record shows the lateness.
         _ = nix::sys::prctl::set_timerslack(1);
         let mut inbox = Inbox::new();

@@ -42,8 +42,7 @@ fn divide_evenly<'a>(world: &World, mut sessions: Vec<&'a Session>) -> Vec<Vec<&
 pub(crate) fn offer(world: &World, sessions: &[&Session], thread: usize) -> Result<Distribution, Error> {
     // The default would let every sleep run 50 µs over.
     let _ = nix::sys::prctl::set_timerslack(1);
-    let polls = world.testbed.cores.load.get(thread).is_some_and(|&core| cores::keep_to(&[core]).is_ok())
-        && !std::env::var("LAB").unwrap_or_default().contains('l');
+    let polls = world.testbed.cores.load.get(thread).is_some_and(|&core| cores::keep_to(&[core]).is_ok());
     let mut all: Vec<_> = sessions.iter().map(|session| SessionClients::new(world, session)).collect();
     let outcome = serve(
         &mut all,
