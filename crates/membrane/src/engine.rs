@@ -42,6 +42,11 @@ impl Engine {
         }
     }
 
+    /// Otherwise the module is rewritten to do it (`load/nans.rs`).
+    pub(crate) fn makes_nans_canonical(self) -> bool {
+        self != Self::Cranelift
+    }
+
     /// The process's one Wasmtime engine of this kind. A host that never runs an app never makes it.
     pub(crate) fn wasmtime(self) -> wasmtime::Result<wasmtime::Engine> {
         let made = &mut MADE.lock()[self as usize];
@@ -62,7 +67,7 @@ impl Engine {
             .wasm_features(WasmFeatures::all(), false)
             // The second memory is the membrane's own: the cards that show which pages were written.
             .wasm_features(FEATURES | WasmFeatures::MULTI_MEMORY, true)
-            .cranelift_nan_canonicalization(true)
+            .cranelift_nan_canonicalization(self.makes_nans_canonical())
             .epoch_interruption(true)
             .max_wasm_stack(REAL_STACK)
             // Nothing here is asynchronous, but Wasmtime wants this to be no smaller.

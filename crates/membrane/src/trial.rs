@@ -69,9 +69,6 @@ fn module() -> Vec<u8> {
 }
 
 /// Each step is a short integer filter over memory, whose result is stored in floating point.
-///
-/// No step waits for another's floating point. A chain of it is half as slow again under Cranelift as under Winch,
-/// which is the reverse of most code.
 fn on_input() -> Function {
     let [steps, address, sum] = [1, 2, 3];
     let word = |offset| MemArg { offset, align: 2, memory_index: 0 };

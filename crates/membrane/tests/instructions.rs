@@ -7,6 +7,7 @@ use statite_membrane::Engine;
 use wasmparser::Validator;
 
 const TYPES: [&str; 5] = ["i32", "i64", "f32", "f64", "v128"];
+const SHAPES: [(&str, &str); 4] = [("f32", "f32"), ("f64", "f64"), ("v128", "f32x4"), ("v128", "f64x2")];
 const PARAMETERS: &str = "(param $a i32) (param $b i32) (param $out i32)";
 
 /// Read as either one 64-bit or two 32-bit numbers: zeroes, infinities, quiet and signalling NaNs with signs
@@ -66,13 +67,99 @@ fn application(name: &str) -> Option<String> {
 
 #[test]
 fn every_numeric_instruction_gives_the_same_bits_on_every_engine() {
-    let instructions: Vec<_> = names()
-        .into_iter()
-        .filter(|name| name.contains('.') && !can_trap(name))
-        .filter_map(|name| application(&name).map(|code| (name, code)))
-        .collect();
+    let instructions = numeric_instructions();
     assert!(instructions.len() > 300, "only {} were found", instructions.len());
+    assert_engines_agree(&instructions);
+}
 
+/// Cranelift leaves a NaN as the processor made it wherever its bits seem not to matter. The other engines never do.
+#[test]
+fn no_instruction_shows_which_nan_the_arithmetic_before_it_gave() {
+    let mut cases = Vec::new();
+    for (name, code) in numeric_instructions() {
+        for (ty, shape) in
+            SHAPES.into_iter().filter(|&(ty, _)| name.contains('f') && code.contains(&load(ty, "a")))
+        {
+            let product = format!("({shape}.mul {} {})", load(ty, "a"), load(ty, "b"));
+            cases.push((format!("{name}-after-{shape}"), code.replace(&load(ty, "a"), &product)));
+            cases.push((format!("{name}-with-{shape}"), code.replace(&load(ty, "b"), &product)));
+        }
+    }
+    assert!(cases.len() > 300, "only {} were found", cases.len());
+    assert_engines_agree(&cases);
+}
+
+#[test]
+fn a_nan_is_canonical_by_whichever_way_it_reaches_memory() {
+    let ways = [
+        "(local.set $x NAN) (local.set $y (local.get $x)) (local.get $y)",
+        "(local.set $y (SHAPE.sqrt (local.tee $x NAN))) (local.get $x)",
+        "(local.tee $x NAN)",
+        "(SHAPE.neg (local.tee $x (SHAPE.abs NAN)))",
+        "(select NAN (local.get $x) (local.get $a))",
+        "(select (local.get $x) NAN (i32.eqz (local.get $a)))",
+        "(select (result TYPE) NAN (local.get $x) (local.get $a))",
+        "(block (result TYPE) (SHAPE.sqrt (br_if 0 NAN (local.get $a))))",
+        "(if (result TYPE) (local.get $a) (then NAN) (else (local.get $x)))",
+        "NAN (block (local.set $x (SHAPE.sqrt (local.get $x))))",
+        "NAN (block (param TYPE) (local.set $x)) (local.get $x)",
+        "NAN (i32.store (i32.const 0) (local.get $a)) (local.set $x (SHAPE.sqrt (local.get $y)))",
+        "(loop (local.set $y (local.get $x)) (local.set $x NAN) (br_if 0 (local.tee $again (i32.eqz (local.get $again)))))
+         (local.get $y)",
+    ];
+    let cases = SHAPES.into_iter().flat_map(|(ty, shape)| {
+        ways.iter().enumerate().map(move |(number, way)| {
+            let code = format!(
+                "(local $x TYPE) (local $y TYPE) (local $again i32) (local.get $out) {way} TYPE.store"
+            );
+            let code = code.replace("NAN", &format!("(SHAPE.mul {} {})", load(ty, "a"), load(ty, "b")));
+            (format!("{shape}-way-{number}"), code.replace("TYPE", ty).replace("SHAPE", shape))
+        })
+    });
+    assert_engines_agree(&Vec::from_iter(cases));
+}
+
+/// Only Cranelift's loops are unrolled. These go round up to twenty times, and so are left from every copy.
+#[test]
+fn a_small_loop_ends_where_it_should_however_it_is_left() {
+    let ends = [
+        "(br_if $again MORE)",
+        "(br_if $near (i32.eqz MORE)) (br $again)",
+        "(if MORE (then (br $again)) (else (br $far)))",
+        "(block (block (br_if 1 MORE) (br_if $far ODD) (br $near))) (br $again)",
+        "(if ODD (then (br_if $again MORE) (return))) COUNT (br_if $again MORE)",
+        "(drop (br_if $with_value (local.get $a) (i32.eqz MORE))) (br $again)",
+        "(br_table $far $again MORE)",
+        "(loop $inner COUNT (br_if $again (i32.and ODD MORE)) (br_if $inner MORE))",
+    ];
+    let count = "(local.set $a (i32.add (local.get $a) (i32.const 8)))
+        (i32.store (local.get $out) (i32.add (i32.load (local.get $out)) (local.get $a)))";
+    let passed = |place| format!("(i32.store8 offset={place} (local.get $out) (i32.const 1))");
+    let cases = ends.iter().enumerate().map(|(number, end)| {
+        let inner =
+            format!("(block $far (block $near (loop $again COUNT {end}) {}) {})", passed(4), passed(5));
+        let code = format!(
+            "(i32.store offset=8 (local.get $out) (block $with_value (result i32) {inner} (i32.const 1)))"
+        )
+        .replace("COUNT", count)
+        .replace("MORE", "(i32.lt_u (local.get $a) (local.get $b))")
+        .replace("ODD", "(i32.eqz (i32.and (local.get $a) (i32.const 8)))");
+        (format!("end-{number}"), code)
+    });
+    assert_engines_agree(&Vec::from_iter(cases));
+}
+
+fn load(ty: &str, address: &str) -> String {
+    format!("({ty}.load (local.get ${address}))")
+}
+
+fn numeric_instructions() -> Vec<(String, String)> {
+    let names = names().into_iter().filter(|name| name.contains('.') && !can_trap(name));
+    names.filter_map(|name| application(&name).map(|code| (name, code))).collect()
+}
+
+/// Runs each named function's code on every pair of [`VALUES`].
+fn assert_engines_agree(instructions: &[(String, String)]) {
     let function = |(name, code): &(String, String)| format!("(func ${name} {PARAMETERS} {code})");
     let functions: String = instructions.iter().map(function).collect();
     let table: String = instructions.iter().map(|(name, _)| format!("${name} ")).collect();

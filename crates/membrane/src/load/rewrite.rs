@@ -16,7 +16,9 @@ use super::{
     inspect::Outline,
     instrument::{Variant, instrument},
     rejection::Reason,
+    unroll::most_growth,
 };
+use crate::Engine;
 
 /// What the rewritten module calls the things that it gained.
 pub(crate) mod names {
@@ -38,12 +40,20 @@ impl From<reencode::Error> for Reason {
 }
 
 /// `original` must have passed inspection, so it has a memory section and an export section.
-pub(super) fn rewrite(original: &[u8], outline: &Outline, variant: Variant) -> Result<Vec<u8>, Reason> {
+pub(super) fn rewrite(
+    original: &[u8],
+    outline: &Outline,
+    variant: Variant,
+    engine: Engine,
+) -> Result<Vec<u8>, Reason> {
     let mut module = Module::new();
     let mut imports = Some(ImportSection::new());
     let mut globals = GlobalSection::new();
     let (mut types, mut code) = (TypeSection::new(), CodeSection::new());
     let mut empty_type = 0;
+    // The other engines keep variables in memory anyway, and the other variant runs only for moments.
+    let unrolls = (engine, variant) == (Engine::Cranelift, Variant::Plain);
+    let mut spare_bytes = if unrolls { most_growth(original.len()) } else { 0 };
 
     for payload in Parser::new(0).parse_all(original) {
         let payload = payload?;
@@ -82,7 +92,8 @@ pub(super) fn rewrite(original: &[u8], outline: &Outline, variant: Variant) -> R
                 module.section(&exports(reader, outline)?);
             }
             Payload::CodeSectionEntry(body) => {
-                code.function(&instrument(&body, outline.frames[code.len() as usize], outline, variant)?);
+                let frame = outline.frames[code.len() as usize];
+                code.function(&instrument(&body, frame, outline, variant, engine, &mut spare_bytes)?);
                 if code.len() as usize == outline.frames.len() {
                     let mut empty = Function::new([]);
                     empty.instructions().end();

@@ -65,7 +65,8 @@ fn serve(parent: u32) -> Result<(), Box<dyn Error>> {
 
 fn compile(bundle: &Bundle, outline: &Outline, engine: Engine) -> io::Result<[Result<Vec<u8>, String>; 2]> {
     let compile = |variant| {
-        let module = rewrite(bundle.module(), outline, variant).map_err(|reason| reason.to_string())?;
+        let module =
+            rewrite(bundle.module(), outline, variant, engine).map_err(|reason| reason.to_string())?;
         let code = engine.wasmtime().and_then(|wasmtime| wasmtime.precompile_module(&module));
         code.map_err(|error| format!("{error:#}"))
     };
