@@ -81,7 +81,7 @@ impl Cut {
         let copy = match &mut self.copy {
             Some(copy) => copy,
             // The first round overwrites every byte.
-            none => none.insert(release::reuse(self.source.size()).map_or_else(|| Region::new(0), Ok)?),
+            none => none.insert(release::reuse(self.source.size())?),
         };
         let added = if self.rounds == 0 { 0 } else { copy.len() }..self.source.size();
         // If the first round shrank the copy, what the earlier image held here can no longer be compared.

@@ -4,7 +4,7 @@ use std::io;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::region::{ADDRESS_SPACE, Region, WASM_PAGE};
+use crate::region::{ADDRESS_SPACE, Region, WASM_PAGE, release};
 
 /// The unit in which memory is tracked, compared and shipped, whatever the processor's own page size.
 pub const PAGE: usize = 4096;
@@ -39,6 +39,16 @@ impl Image {
     pub fn blank(header: Vec<u8>, memory_len: usize) -> Result<Self, ImageError> {
         check_shape(&header, memory_len)?;
         Ok(Self { header, memory: Region::new(memory_len)? })
+    }
+
+    /// The same, but its memory may hold another session's bytes, which is much cheaper than touching fresh pages.
+    /// Every page that is not all zeroes must be overwritten before the image is used, even if it looks right: until
+    /// then the kernel may zero it.
+    pub fn to_overwrite(header: Vec<u8>, memory_len: usize) -> Result<Self, ImageError> {
+        check_shape(&header, memory_len)?;
+        let mut memory = release::reuse(memory_len)?;
+        memory.resize(memory_len)?;
+        Ok(Self { header, memory })
     }
 
     /// Prepares to become a later image of the same session: what remains is to overwrite the pages

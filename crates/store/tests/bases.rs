@@ -436,3 +436,18 @@ fn everything_on_the_real_disk_is_private_even_if_it_was_not_before() {
     expect_private();
     assert_eq!(mode(&foreign), 0o644);
 }
+
+#[test]
+fn a_base_read_over_used_memory_leaves_none_of_its_bytes_even_if_it_breaks_off() {
+    let (preamble, state) = state(1, 600);
+    assert!(state.chunks(PAGE).any(|page| page == [0; PAGE]));
+    let stream = encode(&preamble, &state);
+    for length in [stream.len(), stream.len() * 2 / 3] {
+        let mut memory = vec![0xee; state.len()];
+        let outcome = BaseReader::begin(&stream[..length]).unwrap().finish(Some(&mut memory));
+        assert_eq!((outcome.is_ok(), memory == state), (length == stream.len(), length == stream.len()));
+        assert!(
+            memory.chunks(PAGE).zip(state.chunks(PAGE)).all(|(got, right)| got == right || got == [0; PAGE])
+        );
+    }
+}

@@ -39,13 +39,14 @@ impl Base {
     }
 
     pub fn read(reader: BaseReader<impl io::Read>) -> io::Result<Self> {
-        let mut base = Self::blank(reader.preamble())?;
+        let mut base = Self::to_overwrite(reader.preamble())?;
         reader.finish(Some(base.image.memory_mut()))?;
         Ok(base)
     }
 
-    pub(crate) fn blank(preamble: &Preamble) -> io::Result<Self> {
-        let image = Image::blank(preamble.header.to_vec(), preamble.memory_len as usize);
+    /// For [`BaseReader::finish`], which leaves none of the old bytes.
+    pub(crate) fn to_overwrite(preamble: &Preamble) -> io::Result<Self> {
+        let image = Image::to_overwrite(preamble.header.to_vec(), preamble.memory_len as usize);
         let image = image.map_err(io::Error::other)?;
         Ok(Self { position: preamble.position, ledger: preamble.ledger.clone(), image })
     }

@@ -69,15 +69,11 @@ impl Cutter {
         self.0.upgrade().map_or(0, |copy| copy.state_bytes())
     }
 
-    pub fn cut(&self, spare: Option<Image>) -> Result<Base, String> {
+    pub fn cut(&self) -> Result<Base, String> {
         if let Some(base) = self.0.upgrade().and_then(|copy| copy.late_cut().take()) {
             return Ok(base);
         }
-        let mut cut = self.ask(Work::BeginCut)?;
-        if let Some(spare) = spare {
-            cut.overwrite(spare);
-        }
-        self.complete(cut).map(|(base, _)| base)
+        self.complete(self.ask(Work::BeginCut)?).map(|(base, _)| base)
     }
 
     pub fn cut_again(&self, earlier: Image) -> Result<(Base, Lines), String> {
@@ -165,7 +161,7 @@ mod tests {
         let copy = Arc::new(Stuck { jobs, fetching: false.into(), late_cut: LateCut::default() });
         let cutter = Cutter(Arc::<Stuck>::downgrade(&copy));
         let (report, outcome) = crossbeam_channel::bounded(1);
-        thread::spawn(move || report.send(cutter.cut(None).map(drop)));
+        thread::spawn(move || report.send(cutter.cut().map(drop)));
 
         let _unanswered = queue.recv().unwrap();
         copy.fetching.store(true, Ordering::Relaxed);
@@ -178,10 +174,10 @@ mod tests {
         let (jobs, queue) = crossbeam_channel::unbounded();
         let copy = Arc::new(Stuck { jobs, fetching: false.into(), late_cut: LateCut::default() });
         let cutter = Cutter(Arc::<Stuck>::downgrade(&copy));
-        (0..3).for_each(|_| assert_eq!(cutter.cut(None).unwrap_err(), IS_BUSY));
+        (0..3).for_each(|_| assert_eq!(cutter.cut().unwrap_err(), IS_BUSY));
         assert!(matches!(Vec::from_iter(queue.try_iter())[..], [Work::BeginCut(_), Work::LateCut]));
 
         copy.late_cut.keep(Some((&BaseMetadata::default(), Image::blank(vec![7], 0).unwrap())));
-        assert_eq!(cutter.cut(None).unwrap().image.header(), [7]);
+        assert_eq!(cutter.cut().unwrap().image.header(), [7]);
     }
 }

@@ -1,6 +1,7 @@
 //! What the transfer manager sees of this host: copies to cut bases from, and the routes to other hosts.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -10,17 +11,18 @@ use statite_protocol::{HostId, SessionId};
 use statite_sky::{Link, Route};
 use statite_transfer::{Base, Donor};
 
-use super::Cutter;
+use super::{Cutter, MemoryBudget};
 
 pub(crate) struct Donors {
     pub(super) cutters: Mutex<HashMap<SessionId, Cutter>>,
     id: HostId,
     cluster: Cluster,
+    memory: Arc<MemoryBudget>,
 }
 
 impl Donors {
-    pub fn new(id: HostId, cluster: Cluster) -> Self {
-        Self { cutters: Mutex::default(), id, cluster }
+    pub fn new(id: HostId, cluster: Cluster, memory: Arc<MemoryBudget>) -> Self {
+        Self { cutters: Mutex::default(), id, cluster, memory }
     }
 
     fn cutter(&self, session: SessionId) -> Result<Cutter, &'static str> {
@@ -29,8 +31,8 @@ impl Donors {
 }
 
 impl Donor for Donors {
-    fn cut(&self, session: SessionId, spare: Option<Image>) -> Result<Base, String> {
-        self.cutter(session)?.cut(spare)
+    fn cut(&self, session: SessionId) -> Result<Base, String> {
+        self.cutter(session)?.cut()
     }
 
     fn cut_again(&self, session: SessionId, earlier: Image) -> Result<(Base, Lines), String> {
@@ -39,6 +41,10 @@ impl Donor for Donors {
 
     fn size(&self, session: SessionId) -> u64 {
         self.cutter(session).map_or(0, |cutter| cutter.size())
+    }
+
+    fn spare_memory(&self) -> u64 {
+        self.memory.room_for_cuts()
     }
 
     fn route(&self, to: HostId) -> Option<Route> {

@@ -1,14 +1,16 @@
 //! Giving apps' memory back to the system, on a thread that nobody waits for.
 //!
+//! Fresh pages are the largest cost of a base, and sessions move at about the same time. So the last few regions are kept
+//! for some seconds, to be overwritten by the next cut or the next base that arrives.
+//!
 //! Some virtual machines hand freed pages to their hypervisor, and send and receive nothing while it takes
-//! them: about 20 ms for 256 MiB. Every cut frees that much, and so does every copy that retires. A host
-//! on such a machine can keep those regions instead. It reuses them for cuts, and frees the rest at a steady rate.
+//! them: about 20 ms for 256 MiB. A host on such a machine can keep all regions instead, and free them at a steady rate.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use statite_sys::{Slices, prefer};
@@ -17,6 +19,10 @@ use super::{Disused, Region};
 
 /// One huge page. Smaller regions are freed at once.
 pub(crate) const STEP: usize = 2 << 20;
+/// A closed session's memory must be freed within 25 s, and its copies can come here after 20.
+const KEEP_FOR: Duration = Duration::from_secs(3);
+/// The next cut is taken while the last is still being sent, so a busy donor needs two.
+const MOST_KEPT: usize = 2;
 
 static IS_PACED: AtomicBool = AtomicBool::new(false);
 static BACKLOG: Mutex<Backlog> = Mutex::new(Backlog(VecDeque::new()));
@@ -44,19 +50,27 @@ pub fn pace_release(mib_per_second: NonZeroU32) -> io::Result<()> {
 pub(crate) fn retire(region: Region) {
     statite_sys::spawn("release", move || {
         prefer(Slices::Long);
+        let disused = Disused::new(region);
+        backlog().0.push_back(disused);
         if IS_PACED.load(Relaxed) {
-            let disused = Disused::new(region);
-            backlog().0.push_back(disused);
-            ADDED.notify_one();
-        } else {
-            drop(region);
+            return ADDED.notify_one();
         }
+        free_surplus();
+        thread::sleep(KEEP_FOR);
+        free_surplus();
     });
 }
 
-/// A region that holds another session's bytes. The caller must overwrite all of them.
-pub(crate) fn reuse(most_bytes: usize) -> Option<Region> {
-    backlog().take(most_bytes)
+fn free_surplus() {
+    let surplus = backlog().take_surplus(Instant::now());
+    // The lock is not held for this.
+    drop(surplus);
+}
+
+/// A region of up to about this length, which may hold another session's bytes. The caller must overwrite all of them.
+pub(crate) fn reuse(most_bytes: usize) -> io::Result<Region> {
+    let kept = backlog().take(most_bytes);
+    kept.map_or_else(|| Region::new(0), Ok)
 }
 
 fn backlog() -> MutexGuard<'static, Backlog> {
@@ -73,9 +87,14 @@ impl Backlog {
         }
     }
 
-    /// The newest has lost the fewest pages. One that is too large would free the rest all at once.
+    fn take_surplus(&mut self, now: Instant) -> Vec<Disused> {
+        let old = self.0.iter().rposition(|region| region.since + KEEP_FOR <= now).map_or(0, |last| last + 1);
+        self.0.drain(..old.max(self.0.len().saturating_sub(MOST_KEPT))).collect()
+    }
+
+    /// The newest has lost the fewest pages. One that is much too large would free the rest all at once.
     fn take(&mut self, most_bytes: usize) -> Option<Region> {
-        let newest = self.0.iter().rposition(|region| region.size() <= most_bytes)?;
+        let newest = self.0.iter().rposition(|region| region.size() <= most_bytes + most_bytes / 16)?;
         self.0.remove(newest).map(Disused::into_region)
     }
 }
@@ -96,6 +115,13 @@ mod tests {
             backlog.0.len()
         });
         assert_eq!(left, [2, 2, 1, 0, 0]);
+    }
+
+    #[test]
+    fn only_the_newest_regions_are_kept_and_not_for_long() {
+        let (before, mut backlog) = (Instant::now(), backlog_of(&[1, 2, 3]));
+        let mut freed = |now| Vec::from_iter(backlog.take_surplus(now).iter().map(|it| it.size() / STEP));
+        assert_eq!((freed(before), freed(Instant::now() + KEEP_FOR)), (vec![1], vec![2, 3]));
     }
 
     #[test]

@@ -31,7 +31,7 @@ fn stream(by: By, believed: &Image) -> Vec<u8> {
     let start = hash_of_state(&state(1).image, ID);
     match by {
         By::Base => later.write(SESSION, &mut stream),
-        By::Pages => send_delta_sync(SESSION, &later, &hashes, &mut stream),
+        By::Pages => send_delta_sync(SESSION, &later, &hashes, &AtomicU64::new(LEN as u64), &mut stream),
         By::Lines => send_lines(ID, SESSION, start, &later, &changed, &mut stream),
     }
     .unwrap();

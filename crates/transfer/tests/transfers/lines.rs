@@ -33,7 +33,10 @@ fn each_round_carries_only_the_lines_that_changed_and_a_cut_serves_once() {
 /// A request that is repeated can be cut twice, so its id does not prove which of the cuts the receiver has.
 #[test]
 fn lines_are_refused_by_a_copy_that_is_not_the_kept_cut() {
-    let (_world, _donor, receiver, _) = pair(2500.0, 0.0, 1);
+    let (_world, donor, receiver, _) = pair(2500.0, 0.0, 1);
+    // Room for the cut is enough to keep it, even while its last pieces leave.
+    *donor.apps.spare_memory.lock() = 1 << 20;
+    std::thread::sleep(std::time::Duration::from_millis(100));
     let cut = receiver.fetch_as(BaseKind::KeptCut, session(0), 0, NOW).end().0.unwrap().cut;
     let mut copy = Base::load(session(0), POSITION, &receiver.store.bases).unwrap().image;
     copy.memory_mut()[77] ^= 1;
@@ -59,4 +62,20 @@ fn lines_that_miss_a_change_spoil_the_copy() {
         .delta_sync_unless(session(0), HostId(0), Some(cut), &mut copy, || false, |_| true)
         .unwrap_err();
     assert!(error.spoiled && error.to_string().contains("differs from the donor's"), "{error}");
+}
+
+#[test]
+fn a_donor_keeps_no_cut_that_its_copies_leave_no_memory_for() {
+    let (_world, donor, receiver, _) = pair(2500.0, 0.0, 1);
+    let cut = receiver.fetch_as(BaseKind::KeptCut, session(0), 0, NOW).end().0.unwrap().cut;
+    let mut copy = Base::load(session(0), POSITION, &receiver.store.bases).unwrap().image;
+    *donor.apps.spare_memory.lock() = 1 << 19;
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    // Once the donor has answered this, it has looked at its memory again.
+    receiver.fetch(session(9), 0, NOW).end().0.unwrap_err();
+    let manager = &receiver.transfer_manager;
+    let error = manager
+        .delta_sync_unless(session(0), HostId(0), Some(cut), &mut copy, || false, |_| true)
+        .unwrap_err();
+    assert!(error.to_string().contains("no longer has that cut"), "{error}");
 }

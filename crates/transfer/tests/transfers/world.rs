@@ -62,17 +62,18 @@ pub struct Apps {
     pub cuts: Mutex<Vec<SessionId>>,
     /// An address at which a cut fails to note a change.
     pub blind_spot: Mutex<Option<usize>>,
+    pub spare_memory: Mutex<u64>,
 }
 
 impl Donor for Apps {
-    fn cut(&self, session: SessionId, _: Option<Image>) -> Result<Base, String> {
+    fn cut(&self, session: SessionId) -> Result<Base, String> {
         let memory = self.memories.lock().get(&session).cloned().ok_or("no such session")?;
         self.cuts.lock().push(session);
         Ok(Base { position: POSITION, ledger: "ledger".into(), image: image(b"header", &memory) })
     }
 
     fn cut_again(&self, session: SessionId, mut earlier: Image) -> Result<(Base, Lines), String> {
-        let base = self.cut(session, None)?;
+        let base = self.cut(session)?;
         if let Some(address) = *self.blind_spot.lock() {
             earlier.memory_mut()[address] = base.image.memory()[address];
         }
@@ -82,6 +83,10 @@ impl Donor for Apps {
 
     fn size(&self, session: SessionId) -> u64 {
         self.memories.lock().get(&session).map_or(0, |memory| memory.len() as u64)
+    }
+
+    fn spare_memory(&self) -> u64 {
+        *self.spare_memory.lock()
     }
 
     fn route(&self, to: HostId) -> Option<Route> {
@@ -143,6 +148,7 @@ impl World {
             memories: Mutex::default(),
             cuts: Mutex::default(),
             blind_spot: Mutex::default(),
+            spare_memory: u64::MAX.into(),
         });
         let transfer_manager = TransferManager::start(
             host,
