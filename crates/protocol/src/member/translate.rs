@@ -18,6 +18,12 @@ impl Position {
 }
 
 impl RaftMessage {
+    /// Whether it carries entries, or accepts some.
+    pub(crate) fn moves_entries(&self) -> bool {
+        let accepts = self.kind == MessageType::MsgAppendResponse as u8 && self.rejected.is_none();
+        accepts || (self.is_append() && !self.entries.is_empty())
+    }
+
     pub(crate) fn is_append(&self) -> bool {
         self.kind == MessageType::MsgAppend as u8
     }

@@ -9,6 +9,18 @@ use crate::wire::{Forwarded, MemberMessage};
 use crate::wire::{Holding, PeerBody, PeerMessage, ToStation};
 use crate::{Action, HostId, Time};
 
+impl PeerBody {
+    /// Whether it only moves entries along.
+    fn is_routine(&self) -> bool {
+        match self {
+            Self::Member { message: MemberMessage::Raft(message), .. } => message.moves_entries(),
+            Self::Member { message, .. } => matches!(message, MemberMessage::Relay(_)),
+            Self::Forwarded(forwarded) => forwarded.append.moves_entries(),
+            _ => false,
+        }
+    }
+}
+
 impl Node {
     pub(super) fn on_peer(&mut self, now: Time, sender: HostId, PeerMessage { session, body }: PeerMessage) {
         if let Some(crew) = body.running_crew() {
@@ -17,7 +29,7 @@ impl Node {
         }
         let mut replica = self.replicas.get_mut(&session);
         if let Some(replica) = &mut replica {
-            replica.wake = now;
+            replica.note_event(now, body.is_routine());
         }
         let ctx = &mut self.host.at(now, session);
         match body {

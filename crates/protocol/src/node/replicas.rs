@@ -36,7 +36,7 @@ impl Replicas {
 
     pub fn remove(&mut self, session: &SessionId) -> Option<Replica> {
         let removed = self.all.remove(session)?;
-        self.earliest = self.all.values().map(|replica| replica.wake).min().unwrap_or(Time::NEVER);
+        self.earliest = self.all.values().map(Replica::deadline).min().unwrap_or(Time::NEVER);
         Some(removed)
     }
 
@@ -58,10 +58,10 @@ impl Replicas {
         make_set(&mut self.touched);
         for session in self.touched.drain(..) {
             let Some(replica) = self.all.get_mut(&session) else { continue };
-            if replica.wake <= now {
+            if replica.deadline() <= now {
                 poll(session, replica);
             }
-            self.earliest = self.earliest.min(replica.wake);
+            self.earliest = self.earliest.min(replica.deadline());
             if !replica.member.consensus.is_synced()
                 && let Err(place) = self.writing.binary_search(&session)
             {
@@ -80,7 +80,11 @@ impl Replicas {
     }
 
     pub fn deadline(&self) -> Time {
-        self.touched.iter().filter_map(|it| self.all.get(it)).map(|it| it.wake).fold(self.earliest, Time::min)
+        self.touched
+            .iter()
+            .filter_map(|it| self.all.get(it))
+            .map(Replica::deadline)
+            .fold(self.earliest, Time::min)
     }
 }
 

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Node;
-use super::replica::Replica;
 use crate::wire::{FromStation, HostRequest, PeerBody, StationReport, ToStation};
 use crate::{Action, End, HostId, SessionId, SiteName, StationId, StationList, Time};
 
@@ -72,11 +71,14 @@ impl Node {
         if report.record.facts.end == End::Discarded && self.identity(session).is_some() {
             self.discarded.insert(session);
         }
-        if let Some(Replica { source: Some(source), wake, .. }) = self.replicas.get_mut(&session) {
-            *wake = now;
-            source.on_record(&self.host.at(now, session), from, report, relay);
-        } else if let Some(replica) = self.replicas.get_mut(&session) {
-            replica.handover.early_answers.insert(from, (now, report, relay));
+        if let Some(replica) = self.replicas.get_mut(&session) {
+            if let Some(source) = &mut replica.source {
+                let is_routine = source.is_routine_answer(&replica.member, from, &report);
+                source.on_record(&self.host.at(now, session), from, report, relay);
+                replica.note_event(now, is_routine);
+            } else {
+                replica.handover.early_answers.insert(from, (now, report, relay));
+            }
         } else if let Some(recovered) = self.recovered_replicas.get_mut(&session) {
             recovered.wake = now;
             recovered.station_facts.on_answer(from, report.record.facts);

@@ -55,6 +55,16 @@ impl Source {
         }
     }
 
+    /// Whether it is serving, and has nothing that waits for its copy or its log.
+    pub fn is_steady(&self) -> bool {
+        !self.needs_review && self.pipeline.as_ref().is_some_and(Pipeline::is_steady)
+    }
+
+    /// When a steady source next runs a batch, if no event comes.
+    pub fn next_batch(&self, member: &Member) -> Option<Time> {
+        Some(self.pipeline.as_ref()?.next_batch(member.copy()?.released()))
+    }
+
     /// Logs the turns that the copy has run.
     pub fn on_ran(&mut self, ctx: &mut Context, member: &mut Member, mut ran: Ran, usage: Usage) {
         let Some(pipeline) = self.pipeline.as_mut().filter(|_| member.expects(&ran)) else {

@@ -134,7 +134,7 @@ impl StationRecord {
         (self.generation, self.mark) = (self.generation.max(rank.generation), self.mark.max(Some(rank)));
     }
 
-    pub(super) fn has_only_risen_from(&self, earlier: &Self) -> bool {
+    pub(crate) fn has_only_risen_from(&self, earlier: &Self) -> bool {
         let mut raised = earlier.clone();
         self.mark.into_iter().for_each(|mark| raised.raise_mark(mark));
         raised == *self

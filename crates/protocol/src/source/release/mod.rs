@@ -21,13 +21,13 @@ use super::recovered_log::refuse_each;
 use super::stations::Stations;
 use crate::context::Context;
 use crate::member::Member;
-use crate::wire::{Reason, Refusal, TAKEN_OVER};
-use crate::{Index, Rank};
+use crate::wire::{Reason, Refusal, StationReport, TAKEN_OVER};
+use crate::{Index, Rank, StationId};
 
 impl Source {
     pub(super) fn emit(&mut self, ctx: &mut Context, member: &mut Member, in_range: bool) {
         let cannot_move = !in_range && self.cannot_move_into_range(ctx.now, member);
-        let Self { stations, unnoted, .. } = self;
+        let stations = &mut self.stations;
         stations.observe(ctx, member);
         if let Some(confirmation) = self.pipeline.as_mut().and_then(|it| it.life_cycle.confirmation.as_mut())
         {
@@ -43,12 +43,30 @@ impl Source {
             Some(pipeline) if cannot_move => pipeline.confirm_from_afar(ctx, member, stations),
             _ => {}
         }
+        self.send_messages(ctx, member, in_range);
+        self.stations.send_notes(ctx, &member.consensus);
+    }
+
+    /// Whether the answer can do no more than let messages leave, which [`send_noted`](Self::send_noted) sees to.
+    pub fn is_routine_answer(&self, member: &Member, from: StationId, report: &StationReport) -> bool {
+        member.ledger().is_some_and(|it| !it.owes_effects() && !it.owes_calls())
+            && self.stations.only_raises_mark(from, report)
+    }
+
+    /// The part of [`emit`](Self::emit) that a [steady](Self::is_steady) source needs between its polls.
+    pub fn send_noted(&mut self, ctx: &mut Context, member: &Member) {
+        if !self.unnoted.is_empty() {
+            self.stations.count_notes(ctx.now);
+            self.send_messages(ctx, member, self.placement.is_in_range(ctx.host.id, ctx.now));
+        }
+    }
+
+    fn send_messages(&mut self, ctx: &mut Context, member: &Member, in_range: bool) {
         let lease = member.consensus.lease(ctx).filter(|_| in_range);
         let (now, pipeline) = (ctx.now, &mut self.pipeline);
-        unnoted.send_messages(ctx, stations, member, lease, |client, message, since| {
+        self.unnoted.send_messages(ctx, &mut self.stations, member, lease, |client, message, since| {
             pipeline.iter_mut().for_each(|it| it.connections.on_held(client, message, since..now));
         });
-        stations.send_notes(ctx, &member.consensus);
     }
 }
 

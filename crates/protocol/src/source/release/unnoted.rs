@@ -109,6 +109,10 @@ impl Unnoted {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.sent_ahead.noted.is_empty()
+    }
+
     /// They must be noted.
     fn send_each(
         &mut self,

@@ -44,7 +44,7 @@ impl<T: Ord + Copy> Noting<T> {
 }
 
 impl Stations {
-    pub(super) fn count_notes(&mut self, now: Time) {
+    pub fn count_notes(&mut self, now: Time) {
         if self.is_refused() {
             return;
         }
