@@ -11,7 +11,7 @@ use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use statite_sys::{Slices, prefer};
+use statite_sys::{Slices, prefer, with_block_cache};
 
 /// A thread that has had nothing to do for this long ends.
 const RETIRE_AFTER: Duration = Duration::from_secs(10);
@@ -42,6 +42,7 @@ struct State {
     queued: Duration,
     /// Threads that are starting or have just been woken, and will check the queue shortly.
     waking: u32,
+    woken_at: Option<Instant>,
     /// Threads at work, with the time by which each should have finished.
     working: Vec<(ThreadId, Instant)>,
     asleep: Vec<Thread>,
@@ -67,23 +68,33 @@ impl Pool {
         }
     }
 
+    /// Whether a task is queued, and should take less than `limit`.
+    pub fn has_next_within(&self, limit: Duration) -> bool {
+        self.has_work.load(Ordering::Relaxed)
+            && self.state.lock().queue.front().is_some_and(|it| it.1 < limit)
+    }
+
     fn wake_locked(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
         let longest_delay = self.settings.longest_delay;
         let Some(&(_, last)) = state.queue.back() else { return };
         let soon_free =
             |&&(_, done): &&(_, Instant)| done < now + longest_delay && now < done + longest_delay;
-        let available = state.waking + state.working.iter().filter(soon_free).count() as u32;
+        // A thread that was woken on a busy core may wait there for milliseconds.
+        let is_late =
+            !state.asleep.is_empty() && state.woken_at.is_some_and(|at| now > at + 2 * longest_delay);
+        let waking = if is_late { 0 } else { state.waking };
+        let available = waking + state.working.iter().filter(soon_free).count() as u32;
         if state.queued - last < longest_delay * available {
             return;
         }
-        state.waking += 1;
+        (state.waking, state.woken_at) = (state.waking + 1, Some(now));
         let sleeper = state.asleep.pop();
         drop(state);
         match sleeper {
             Some(thread) => thread.unpark(),
             None => {
                 let pool = self.clone();
-                statite_sys::spawn(self.settings.name, move || pool.serve());
+                statite_sys::spawn(self.settings.name, move || with_block_cache(|| pool.serve()));
             }
         }
     }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::LiveCopy;
 use super::pool::Task;
 
-/// The live thread runs the jobs only if together they should take less than this.
+/// A job is short if it should take less than this. The pool wakes a thread for each such time of them.
 pub(super) const SHARE: Duration = Duration::from_micros(250);
 
 /// The copies whose jobs have not begun. A thread that takes the live thread's place must be able to reach them.

@@ -1,12 +1,12 @@
-//! Lets the live thread run turns without the risk that a long one stops the host.
+//! Lets the live thread run turns and syncs without the risk that a long one stops the host.
 //!
 //! The thread leaves all its state in a slot and sets an alarm. If the alarm rings, a second thread takes the state and
-//! is the live thread from then on. The first finishes its turn and ends. Otherwise the second thread never wakes.
+//! is the live thread from then on. The first finishes its work, and stands by in turn. Otherwise the second thread never wakes.
 
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -16,6 +16,8 @@ use rustix::time::{
 
 /// The second thread ends once it has not been needed for this long.
 const RETIRE_AFTER: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
+/// A thread that has been replaced is waited for this long, before a new one is started to stand by.
+const BACK_WITHIN: Duration = Duration::from_millis(20);
 
 pub(super) struct Standby<T> {
     alarm: OwnedFd,
@@ -33,7 +35,8 @@ struct State<T> {
 
 #[derive(PartialEq)]
 enum Thread {
-    Absent,
+    /// A new one may be started from this time on.
+    Absent(Instant),
     Starting,
     Ready,
 }
@@ -42,7 +45,8 @@ impl<T: Send + 'static> Standby<T> {
     pub fn new(resume: fn(T)) -> io::Result<Arc<Self>> {
         let alarm =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
-        let state = State { slot: None, takeovers: 0, thread: Thread::Absent, was_needed: false };
+        let state =
+            State { slot: None, takeovers: 0, thread: Thread::Absent(Instant::now()), was_needed: false };
         Ok(Arc::new(Self { alarm, state: state.into(), resume }))
     }
 
@@ -50,12 +54,29 @@ impl<T: Send + 'static> Standby<T> {
     pub fn is_ready(self: &Arc<Self>) -> bool {
         let mut state = self.state.lock();
         state.was_needed = true;
-        if state.thread == Thread::Absent {
+        if matches!(state.thread, Thread::Absent(until) if until <= Instant::now()) {
             state.thread = Thread::Starting;
             let standby = self.clone();
-            statite_sys::spawn("live", move || standby.wait().map_or((), standby.resume));
+            statite_sys::spawn("live", move || standby.serve(standby.wait()));
         }
         state.thread == Thread::Ready
+    }
+
+    /// The life of either thread: it has the state until it is replaced, and then stands by unless another thread does.
+    pub fn serve(self: &Arc<Self>, mut held: Option<T>) {
+        while let Some(state) = held {
+            (self.resume)(state);
+            held = self.take_vacancy().then(|| self.wait()).flatten();
+        }
+    }
+
+    fn take_vacancy(self: &Arc<Self>) -> bool {
+        let mut state = self.state.lock();
+        let is_vacant = matches!(state.thread, Thread::Absent(_)) && Arc::strong_count(self) > 1;
+        if is_vacant {
+            state.thread = Thread::Starting;
+        }
+        is_vacant
     }
 
     /// Does `work`, and gives `held` back unless that has taken longer than `limit` and the second thread has it.
@@ -91,11 +112,12 @@ impl<T: Send + 'static> Standby<T> {
             let mut state = self.state.lock();
             // Turning the alarm off also forgets that it rang, so the slot is full if it can be read.
             if rustix::io::read(&self.alarm, &mut [0; 8]).is_ok() {
-                (state.takeovers, state.thread) = (state.takeovers + 1, Thread::Absent);
+                (state.takeovers, state.thread) =
+                    (state.takeovers + 1, Thread::Absent(Instant::now() + BACK_WITHIN));
                 return state.slot.take();
             }
             if polled == Ok(0) && !std::mem::take(&mut state.was_needed) && state.slot.is_none() {
-                state.thread = Thread::Absent;
+                state.thread = Thread::Absent(Instant::now());
                 return None;
             }
         }
