@@ -8,6 +8,7 @@ Counters are read from /proc once a second while the load runs. `--perf` also sa
 
 import csv
 import json
+import math
 import re
 import signal
 import subprocess
@@ -134,7 +135,7 @@ def print_counters(samples: list[Sample], inputs_per_s: float) -> None:
     totals = thread_totals(samples)
     roles = {role: sum(it["ran"] for kind, it in totals.items() if kind.startswith(role)) for role in ("host", "station", "lab")}
     print("us/input", *(f"{role} {ran / inputs * 1e6:.1f}" for role, ran in roles.items()),
-          f"all {sum(roles.values()) / inputs * 1e6:.1f}; {inputs_per_s:.0f} inputs/s; idle cores {machine['idle'] / seconds:.1f}",
+          f"all {sum(roles.values()) / inputs * 1e6:.1f}; {inputs_per_s:.0f} inputs/s; idle {machine['idle'] / seconds:.1f}",
           f"stolen {machine['stolen']:.1f}s; per input: switches {machine['switches'] / inputs:.2f}",
           f"UDP sends {machine['sent'] / inputs:.2f}")
     print(f"disk: writes/s {machine['writes'] / seconds:.0f} at {machine['write_ms'] / max(machine['writes'], 1):.2f}ms",
@@ -184,7 +185,7 @@ def print_stacks(stacks: Path, roles: dict[int, str]) -> None:
 
 def spread(values: list[float]) -> str:
     ordered = sorted(values)
-    return f"n={len(values)} " + "/".join(f"{ordered[int(share * (len(values) - 1) + 0.5)]:.1f}" for share in (0.5, 0.9, 1))
+    return f"n={len(values)} " + "/".join(f"{ordered[math.ceil(share * len(values)) - 1]:.1f}" for share in (0.5, 0.9, 1))
 
 
 def print_phases(out: Path, events: list[Json], load_start_s: float) -> None:
