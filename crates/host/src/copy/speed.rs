@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use statite_sys::thread_time;
+use statite_sys::thread_time_at;
 
 /// A shorter sleep costs as much processor time as it frees, so short sleeps are accumulated.
 const LEAST_SLEEP: f64 = 200e-6;
@@ -26,7 +26,8 @@ pub(super) struct Stopwatch {
 
 impl Stopwatch {
     pub fn start() -> Self {
-        Self { began: Instant::now(), had_run: thread_time() }
+        let began = Instant::now();
+        Self { began, had_run: thread_time_at(began) }
     }
 }
 
@@ -36,7 +37,7 @@ impl Governor {
     ///
     /// Returns how long the work would have taken with a core to itself.
     pub fn stretch(&mut self, work: Stopwatch, speed: f64, least: Duration) -> Duration {
-        let worked = thread_time().saturating_sub(work.had_run).as_secs_f64();
+        let worked = thread_time_at(Instant::now()).saturating_sub(work.had_run).as_secs_f64();
         let slower_by = worked / speed.clamp(LEAST_SPEED, 1.0) - worked;
         self.owed += slower_by.max(least.saturating_sub(work.began.elapsed()).as_secs_f64());
         if self.owed >= LEAST_SLEEP {

@@ -55,6 +55,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Sender, bounded};
 use parking_lot::{Mutex, RwLock};
 use statite_protocol::{Entry, Index, Position, SessionId, Ticket, Write};
+use statite_sys::with_block_cache;
 
 use crate::chore::Chore;
 use crate::disk::{ALIGNMENT, Disk, FilePool, PIECE};
@@ -220,7 +221,9 @@ impl Log {
             warning: room::Warning::default(),
             damage: damage::Tracker::new(damaged.then_some(newest)),
             file_pool,
-            writer: Shared::chore(own, "log-writer", |shared| writer::run(shared).and(None)),
+            writer: Shared::chore(own, "log-writer", |shared| {
+                with_block_cache(|| writer::run(shared)).and(None)
+            }),
             cleaner: Shared::chore(own, "log-cleaner", move |shared| cleaner.step(shared)),
             wants_pass: AtomicBool::default(),
             steps: RwLock::default(),
