@@ -80,6 +80,22 @@ fn jitter_keeps_order() {
 }
 
 #[test]
+fn threads_that_poll_and_share_sockets_keep_every_flow_whole_and_in_order() {
+    // Both have the same core, so each often finds the other's sockets neglected.
+    let live_cores = vec![rustix::thread::sched_getcpu(); 2];
+    let emulator = start(&sky(), Settings { live_cores, ..settings() });
+    let hosts = [0, 1, 2, 3].map(|host| Socket::live(&emulator, host));
+    for number in 0..100 {
+        (0..).zip(&hosts).for_each(|(host, socket)| socket.send((host + 1) % 4, [number]));
+        std::thread::sleep(ms(1));
+    }
+    for host in &hosts {
+        assert_eq!(host.take(100), Vec::from_iter(0..100));
+    }
+    assert_eq!(emulator.finish().packets_delivered, 400);
+}
+
+#[test]
 fn loss_thins_a_train_packet_by_packet_and_spares_the_other_medium() {
     let mut settings = settings();
     settings.laser.loss = 0.5;
