@@ -1,6 +1,8 @@
 //! The queue between the threads that observe a session's events and the thread that checks them.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, Sender, channel};
 
 use parking_lot::Mutex;
 use statite_check::Event;
@@ -9,12 +11,20 @@ use statite_sky::SkyTime;
 /// About a minute of the reference load.
 const JOURNAL_LIMIT: usize = 1 << 20;
 
-/// A bounded queue of a session's events, from the threads that observe them to the thread that checks them.
-#[derive(Default)]
+/// A bounded queue of a session's events. Adding to it never waits for the checker, which may lose its core at any time.
 pub(crate) struct Journal {
-    unchecked: Mutex<Vec<(SkyTime, Event)>>,
+    observed: Sender<(SkyTime, Event)>,
+    unchecked: Mutex<Receiver<(SkyTime, Event)>>,
+    length: AtomicUsize,
     /// Events were dropped, so nothing after them can be judged.
     cut: AtomicBool,
+}
+
+impl Default for Journal {
+    fn default() -> Self {
+        let (observed, unchecked) = channel();
+        Self { observed, unchecked: unchecked.into(), length: 0.into(), cut: false.into() }
+    }
 }
 
 impl Journal {
@@ -23,17 +33,18 @@ impl Journal {
     }
 
     pub fn append(&self, events: &mut Vec<(SkyTime, Event)>) {
-        let mut unchecked = self.unchecked.lock();
-        if unchecked.len() >= JOURNAL_LIMIT || self.is_cut() {
+        if self.length.fetch_add(events.len(), Relaxed) >= JOURNAL_LIMIT || self.is_cut() {
             self.cut.store(true, Relaxed);
             events.clear();
         }
-        unchecked.append(events);
+        events.drain(..).for_each(|event| self.observed.send(event).expect("the journal holds both ends"));
     }
 
-    /// Takes all queued events by swapping in `empty`, which reuses its allocation.
-    pub fn swap(&self, empty: &mut Vec<(SkyTime, Event)>) {
-        std::mem::swap(&mut *self.unchecked.lock(), empty);
+    /// Moves the queued events to the end of `pending`.
+    pub fn take(&self, pending: &mut VecDeque<(SkyTime, Event)>) {
+        let before = pending.len();
+        pending.extend(self.unchecked.lock().try_iter());
+        self.length.fetch_sub(pending.len() - before, Relaxed);
     }
 
     pub fn is_cut(&self) -> bool {
