@@ -21,7 +21,13 @@ impl IdleThread {
         crate::spawn(name, move || {
             // SAFETY: the call has no arguments, and cannot fail.
             let _ = started.send(unsafe { libc::gettid() });
-            run_only_when_idle();
+            // With the short slices that it inherits, it would often be picked ahead of threads that are waiting.
+            crate::prefer(crate::Slices::Long);
+            // SAFETY: all zeroes is a valid `sched_param`, which the kernel only reads.
+            if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
+                let error = std::io::Error::last_os_error();
+                tracing::warn!(name, %error, "cannot lower a thread's priority; allow sched_setscheduler");
+            }
             queue.into_iter().for_each(|work| work());
         });
         Self { work, id: id.recv().expect("the spawner tries until the thread starts") }
@@ -34,16 +40,5 @@ impl IdleThread {
     /// The processor time that it has had.
     pub fn time_run(&self) -> Duration {
         crate::time_run_by(self.id).expect("the thread lasts as long as this")
-    }
-}
-
-/// Puts the calling thread under `SCHED_IDLE`, as an [`IdleThread`] is.
-pub fn run_only_when_idle() {
-    // With the short slices that it inherits, it would often be picked ahead of threads that are waiting.
-    crate::prefer(crate::Slices::Long);
-    // SAFETY: all zeroes is a valid `sched_param`, which the kernel only reads.
-    if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
-        let error = std::io::Error::last_os_error();
-        tracing::warn!(%error, "cannot lower a thread's priority; allow sched_setscheduler");
     }
 }

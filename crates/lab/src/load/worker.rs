@@ -6,6 +6,7 @@ use std::time::Instant;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use statite_check::Distribution;
 use statite_client::Hub;
+use statite_emulator::IdleMeter;
 
 use super::connector::Connector;
 use super::session_clients::SessionClients;
@@ -37,37 +38,45 @@ fn divide_evenly<'a>(world: &World, mut sessions: Vec<&'a Session>) -> Vec<Vec<&
 }
 
 /// Runs a load thread. Returns how late it was for its clients' timers, which is the latency that the lab itself adds.
+/// Given its own core, it polls instead of sleeping.
 pub(crate) fn offer(world: &World, sessions: &[&Session], thread: usize) -> Result<Distribution, Error> {
     // The default would let every sleep run 50 µs over.
     let _ = nix::sys::prctl::set_timerslack(1);
-    if let Some(&core) = world.testbed.cores.load.get(thread) {
-        // If the kernel refuses, the report shows any lateness.
-        let _ = cores::keep_to(&[core]);
-    }
+    let polls = world.testbed.cores.load.get(thread).is_some_and(|&core| cores::keep_to(&[core]).is_ok());
     let mut all: Vec<_> = sessions.iter().map(|session| SessionClients::new(world, session)).collect();
-    let outcome = serve(&mut all, Connector::new(world, thread));
+    let outcome = serve(
+        &mut all,
+        Connector::new(world, thread),
+        polls.then(|| world.testbed.emulator.idle_times().meter()),
+    );
     all.iter_mut().for_each(SessionClients::close);
     outcome
 }
 
 /// Closes and removes each session as it finishes. After an error the unfinished ones remain in `all`.
-fn serve(all: &mut Vec<SessionClients>, mut connector: Connector) -> Result<Distribution, Error> {
+fn serve(
+    all: &mut Vec<SessionClients>,
+    mut connector: Connector,
+    mut polling: Option<IdleMeter>,
+) -> Result<Distribution, Error> {
     let mut lateness = Distribution::default();
     all.iter_mut().try_for_each(|it| it.open(&mut connector))?;
     while let Some(next) = all.iter().map(SessionClients::next_turn).min() {
         let tick = connector.hub.next_tick();
-        wait(all, &mut connector.hub, next.max(tick));
-        let now = Instant::now();
+        wait(all, &mut connector.hub, if polling.is_some() { Instant::now() } else { next.max(tick) });
+        let (mut worked, now) = (false, Instant::now());
         for session_clients in all.iter_mut() {
             if now >= tick && (session_clients.next_turn() <= now || session_clients.may_have_arrivals()) {
-                session_clients.take_turn(&mut connector, &mut lateness)?;
+                worked |= session_clients.take_turn(&mut connector, &mut lateness)?;
             } else if now < tick && session_clients.may_have_arrivals() {
                 session_clients.receive()?;
+                worked = true;
             }
         }
         if now >= tick {
             connector.hub.flush();
         }
+        polling.iter_mut().for_each(|meter| meter.end_round(worked));
         all.extract_if(.., |session_clients| session_clients.is_finished())
             .for_each(|mut session_clients| session_clients.close());
     }
