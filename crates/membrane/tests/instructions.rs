@@ -149,6 +149,18 @@ fn a_small_loop_ends_where_it_should_however_it_is_left() {
     assert_engines_agree(&Vec::from_iter(cases));
 }
 
+/// Cranelift passes partial sums through globals, where a NaN is not canonical yet.
+#[test]
+fn long_sums_of_every_type_give_the_same_bits_on_every_engine() {
+    let integers = [("i32", "i32"), ("i64", "i64"), ("v128", "i16x8"), ("v128", "i32x4"), ("v128", "i64x2")];
+    let cases = integers.into_iter().chain(SHAPES).map(|(ty, shape)| {
+        let add = |sum, address| format!("({shape}.add {sum} {})", load(ty, address));
+        let sum = ["a", "b"].into_iter().cycle().take(14).fold(load(ty, "b"), add);
+        (shape.to_owned(), format!("({ty}.store (local.get $out) {sum})"))
+    });
+    assert_engines_agree(&Vec::from_iter(cases));
+}
+
 fn load(ty: &str, address: &str) -> String {
     format!("({ty}.load (local.get ${address}))")
 }

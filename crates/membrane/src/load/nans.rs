@@ -157,7 +157,7 @@ pub(super) fn visible_results(body: &FunctionBody, locals: u32) -> wasmparser::R
 }
 
 /// How many operands and results it has. Branches, blocks and calls have no fixed numbers.
-fn fixed_arity(operator: &Operator) -> Option<(usize, usize)> {
+pub(super) fn fixed_arity(operator: &Operator) -> Option<(usize, usize)> {
     macro_rules! one {
         (arity $operands:tt -> $results:tt) => {
             Some(($operands, $results))

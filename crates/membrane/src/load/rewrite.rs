@@ -16,6 +16,7 @@ use super::{
     inspect::Outline,
     instrument::{Variant, instrument},
     rejection::Reason,
+    sums,
     unroll::most_growth,
 };
 use crate::Engine;
@@ -88,7 +89,9 @@ pub(super) fn rewrite(
             }
             Payload::ExportSection(reader) => {
                 let depth = GlobalType { val_type: ValType::I32, mutable: true, shared: false };
-                module.section(globals.global(depth, &ConstExpr::i32_const(0)));
+                globals.global(depth, &ConstExpr::i32_const(0));
+                sums::add_globals(&mut globals);
+                module.section(&globals);
                 module.section(&exports(reader, outline)?);
             }
             Payload::CodeSectionEntry(body) => {
