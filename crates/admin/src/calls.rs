@@ -149,9 +149,27 @@ pub struct HostInfo {
     pub is_in_doubt: bool,
     /// From the last `RecordConfirmation`.
     pub confirmed_layout: Option<LayoutOrigin>,
-    pub build: String,
-    pub protocol: Versions,
+    pub build: Build,
     pub certificate: Vec<u8>,
     /// The time against which the host checks credentials' expiry.
     pub time: SystemTime,
+}
+
+/// The release that a process runs, and the versions of the protocol that it speaks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    pub release: String,
+    pub protocol: Versions,
+}
+
+impl Build {
+    pub fn own() -> Self {
+        Self { release: env!("CARGO_PKG_VERSION").into(), protocol: statite_cluster::spoken_versions() }
+    }
+}
+
+impl std::fmt::Display for Build {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} (protocol {})", self.release, self.protocol)
+    }
 }

@@ -45,6 +45,7 @@ pub enum StationReply {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StationInfo {
+    pub build: crate::Build,
     pub stamp: Stamp,
     /// It has a version that may have been confirmed, and that the host which passes this on has yet to take.
     pub is_spreading: bool,

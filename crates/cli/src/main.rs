@@ -20,6 +20,7 @@ mod story;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 use statite_sys::{Heap, Slices};
@@ -28,10 +29,11 @@ use crate::exit::COULD_NOT_RUN;
 
 #[global_allocator]
 static ALLOCATOR: Heap = Heap;
+static BUILD: LazyLock<String> = LazyLock::new(|| statite_admin::Build::own().to_string());
 
 /// Keeps a running application above one place while the satellites that host it fly past.
 #[derive(Parser)]
-#[command(name = "statite", version)]
+#[command(name = "statite", version = BUILD.as_str())]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

@@ -129,7 +129,13 @@ pub fn catch_up(cluster: &Cluster, token: &Credential, bind: Option<SocketAddr>)
             if let Event::Rejected { host, reason } = &event {
                 awaited.retain(|it| it != host);
                 // A host whose key or version is not known here has said nothing about the token.
-                if !matches!(reason, Rejection::PeerCredential(_) | Rejection::Version { .. }) {
+                if !matches!(
+                    reason,
+                    Rejection::PeerCredential(_)
+                        | Rejection::Version { .. }
+                        | Rejection::PeerOutdated { .. }
+                        | Rejection::OwnBuildOutdated(_)
+                ) {
                     refusing.push(*host);
                 }
             }

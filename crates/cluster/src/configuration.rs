@@ -2,8 +2,8 @@
 //!
 //! There is no master, so two operators can sign different files with the same version. Everybody then follows
 //! the one with the higher hash, but keeps and passes on the other for as long as it has a revocation or adds an
-//! authority that the first lacks, or has a layout of a later [origin](LayoutOrigin). So merging is commutative, and
-//! processes that have seen the same versions agree, whatever the order.
+//! authority that the first lacks, or has a layout of a later [origin](LayoutOrigin) or a later protocol. So merging is
+//! commutative, and processes that have seen the same versions agree, whatever the order.
 //!
 //! Once an authority is retired, nothing that it signed counts, whatever its version.
 
@@ -37,7 +37,7 @@ struct Known {
     /// The file that this process was started with, if that is not as it was signed. It applies to this process
     /// only, until a later version replaces it.
     unsigned: Option<Arc<ClusterFile>>,
-    /// The newest, and then any that revoke more, add an authority or have the latest layout.
+    /// The newest, and then any that revoke more, add an authority, or have the latest layout or protocol.
     signed: Vec<Arc<Version>>,
     /// The versions in which each retired authority added its successor, newest first. They lead a process that
     /// knows only a retired authority to the current one.
@@ -79,6 +79,7 @@ impl Configuration {
             !newest.file.revoked.clone().extend(&self.file.revoked)
                 && newest.file.trust().authorities.contains(self.file.newest_authority())
                 && !self.has_layout_of_a_rival()
+                && newest.file.protocol == self.file.protocol
         })
     }
 
@@ -174,6 +175,7 @@ impl Configuration {
     pub fn offer_from(&self, file: &Self) -> Vec<Signed> {
         let is_superseded = file.stamp.version < self.stamp.version
             && file.file.every_authority().is_subset(&self.file.every_authority())
+            && file.file.protocol <= self.file.protocol
             && !self.file.revoked.clone().extend(&file.file.revoked);
         if is_superseded { Vec::new() } else { file.offer() }
     }
@@ -248,11 +250,14 @@ impl Known {
         self.signed.sort_by_key(|version| std::cmp::Reverse((version.file.version, version.hash)));
         let (mut revoked, mut added, mut is_newest) = (Revoked::default(), BTreeSet::new(), true);
         let mut latest_layout = self.latest_layout();
+        let signed_protocol = self.signed.iter().map(|it| it.file.protocol).max();
+        let mut latest_protocol = signed_protocol;
         self.signed.retain(|version| {
             let adds = version.adds().filter(|it| self.authorities.added.contains(it));
             revoked.extend(&version.file.revoked)
                 | adds.is_some_and(|it| added.insert(it.fingerprint()))
                 | latest_layout.take_if(|it| *it == version.layout_origin).is_some()
+                | latest_protocol.take_if(|it| *it == version.file.protocol).is_some()
                 | std::mem::take(&mut is_newest)
         });
 
@@ -268,6 +273,10 @@ impl Known {
         if let Some(rival) = self.rival_with_layout().filter(|_| self.unsigned.is_none()) {
             (file.sky, file.book) = (rival.file.sky.clone(), rival.file.book.clone());
             trust.extend(rival.layout_origin.lines().bytes());
+        }
+        if let Some(protocol) = signed_protocol.filter(|&it| it > file.protocol) {
+            file.protocol = protocol;
+            trust.extend(protocol.0.to_le_bytes());
         }
         let stamp = Stamp {
             version: newest.version,

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use statite_net::{
     AddressBook, Authority, Config, Credential, Endorsement, Fingerprint, Plane, ProcessId, Trust,
 };
+use statite_protocol::ProtocolVersion;
 use statite_sky::{SiteName, SkyConfig, StationId};
 
 use crate::revoked::Revoked;
@@ -23,6 +24,9 @@ pub struct ClusterFile {
     /// Rises with each change that an operator applies. A file that has never been signed has none.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub version: u64,
+    /// Every host and station must speak it. Only `statite cluster raise` changes it.
+    #[serde(default, skip_serializing_if = "ProtocolVersion::is_first")]
+    pub protocol: ProtocolVersion,
     /// The certificate that has signed every credential.
     pub authority: Authority,
     /// The authority that is replacing `authority`. Both are trusted meanwhile.
@@ -80,6 +84,7 @@ impl ClusterFile {
             <_>::default();
         Self {
             version,
+            protocol: ProtocolVersion::newest(),
             authority,
             next_authority,
             rival_authorities,
@@ -116,6 +121,7 @@ impl ClusterFile {
             revoked_keys: self.revoked.credentials.clone(),
             retired: self.revoked.authorities.clone(),
             dials_only_retired: false,
+            protocol: self.protocol.0,
         }
     }
 
@@ -141,7 +147,7 @@ impl ClusterFile {
     /// The settings of an endpoint in this cluster.
     pub fn endpoint(&self, bind: SocketAddr, plane: Plane, credential: Credential) -> Config {
         let config = Config::new(bind, plane, self.book.clone(), self.trust(), credential);
-        Config { mtu: self.mtu, ..config }
+        Config { mtu: self.mtu, versions: crate::spoken_versions(), ..config }
     }
 
     /// The file as TOML, without the settings that are local to one machine.

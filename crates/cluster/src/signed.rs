@@ -34,6 +34,8 @@ pub enum Unusable {
     KeyInDoubt,
     #[error("another operator has changed the sky or the addresses since this change was checked")]
     RivalLayout,
+    #[error(transparent)]
+    Unspoken(#[from] crate::Unspoken),
     #[error("the configuration is wrong: {0}")]
     Sky(#[from] statite_sky::ConfigError),
 }

@@ -9,7 +9,7 @@ pub struct Stamp {
     pub version: u64,
     pub is_unsigned: bool,
     pub(crate) text: Hash,
-    /// Of the revocations, the authorities that have been added, and the layout if it is from another version.
+    /// Of the revocations, the authorities that have been added, and the layout and protocol if they are from another version.
     pub(crate) trust: Hash,
     pub(crate) authority: Fingerprint,
 }

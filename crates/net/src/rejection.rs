@@ -10,6 +10,7 @@ const BAD_CREDENTIAL: VarInt = VarInt::from_u32(1);
 const NO_COMMON_VERSION: VarInt = VarInt::from_u32(2);
 const REVOKED_CREDENTIAL: VarInt = VarInt::from_u32(3);
 pub(crate) const DUPLICATE_HOST: VarInt = VarInt::from_u32(4);
+const OUTDATED_BUILD: VarInt = VarInt::from_u32(5);
 /// RFC 9001, section 4.8: these codes carry TLS alerts.
 const TLS_ALERTS: std::ops::Range<u64> = 0x100..0x200;
 const CERTIFICATE_REVOKED: u64 = 0x100 + 44;
@@ -35,6 +36,16 @@ pub enum Rejection {
         "refuses this process, because another with its credential is at the address in the cluster file"
     )]
     Duplicate,
+    #[error(
+        "speaks no protocol version after {theirs}, and the cluster has been raised to {cluster}; start it with a \
+         newer build and the same data"
+    )]
+    PeerOutdated { theirs: u16, cluster: u16 },
+    #[error(
+        "refuses this build, because the cluster has been raised to protocol version {0}; start this process with a \
+         newer build and the same data"
+    )]
+    OwnBuildOutdated(String),
 }
 
 impl Rejection {
@@ -51,6 +62,7 @@ impl Rejection {
                     BAD_CREDENTIAL | REVOKED_CREDENTIAL => Some(Self::OwnCredential(text)),
                     NO_COMMON_VERSION => Some(Self::Version { theirs: text, ours }),
                     DUPLICATE_HOST => Some(Self::Duplicate),
+                    OUTDATED_BUILD => Some(Self::OwnBuildOutdated(text)),
                     _ => None,
                 };
             }
@@ -81,9 +93,12 @@ impl Rejection {
             }
             Self::PeerCredential(invalid) => Some((BAD_CREDENTIAL, invalid.to_string())),
             Self::Version { ours, .. } => Some((NO_COMMON_VERSION, ours.to_string())),
-            Self::Handshake(_) | Self::OwnCredential(_) | Self::OwnCredentialRevoked(_) | Self::Duplicate => {
-                None
-            }
+            Self::PeerOutdated { cluster, .. } => Some((OUTDATED_BUILD, cluster.to_string())),
+            Self::OwnBuildOutdated(_)
+            | Self::Handshake(_)
+            | Self::OwnCredential(_)
+            | Self::OwnCredentialRevoked(_)
+            | Self::Duplicate => None,
         }
     }
 }

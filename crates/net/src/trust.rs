@@ -23,6 +23,8 @@ pub struct Trust {
     /// The endpoint dials only hosts whose certificates claim a retired authority. A fingerprint cannot check that claim,
     /// so such an endpoint must send nothing secret, and believe nothing.
     pub dials_only_retired: bool,
+    /// The cluster's version of the protocol. Hosts, stations and operators that do not speak it are refused.
+    pub protocol: u16,
 }
 
 /// Why a credential is refused. It reads as the end of a sentence about that credential.
@@ -56,6 +58,7 @@ impl From<Authority> for Trust {
             revoked_keys,
             retired,
             dials_only_retired: false,
+            protocol: 0,
         }
     }
 }

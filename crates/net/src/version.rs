@@ -4,6 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::config::Config;
+use crate::identity::Identity;
+use crate::rejection::Rejection;
+
 /// Every endpoint offers this name last. A failed handshake cannot report the other end's versions. So two ends
 /// with no version in common complete the handshake under this name, and the host then reports its versions as
 /// it closes.
@@ -20,11 +24,14 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// What this build speaks. A release that changes any message raises `newest`. Hosts can be upgraded one at a
-    /// time only if it goes on speaking the version before to peers that need it.
-    pub const SPOKEN: Self = Self { oldest: 5, newest: 5 };
+    /// What this release speaks. One that changes any message raises `newest`, and goes on speaking the version before.
+    pub const SPOKEN: Self = Self { oldest: 6, newest: 6 };
 
     pub(crate) const NONE: Self = Self { oldest: 1, newest: 0 };
+
+    pub fn includes(self, version: u16) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
 
     /// In order of preference. Each version is offered with each of the `endings`.
     pub(crate) fn alpn(self, endings: &[&str]) -> Vec<Vec<u8>> {
@@ -37,6 +44,20 @@ impl Versions {
 
 pub(crate) fn named_by(alpn: &[u8]) -> Option<u16> {
     str::from_utf8(alpn.strip_prefix(b"statite/")?).ok()?.trim_end_matches(SHARED).parse().ok()
+}
+
+/// Refuses a connection on which the cluster's version cannot be spoken. A client's is kept for as long as hosts speak its
+/// version, since an operator cannot upgrade every client.
+pub(crate) fn require_current(config: &Config, peer: Identity, spoken: u16) -> Result<(), Rejection> {
+    let cluster = config.trust.protocol;
+    let is_of_cluster = |it| matches!(it, Identity::Host(_) | Identity::Station(_) | Identity::Operator);
+    match () {
+        () if spoken >= cluster || !is_of_cluster(peer) || !is_of_cluster(config.credential.identity()) => {
+            Ok(())
+        }
+        () if config.versions.newest < cluster => Err(Rejection::OwnBuildOutdated(cluster.to_string())),
+        () => Err(Rejection::PeerOutdated { theirs: spoken, cluster }),
+    }
 }
 
 impl fmt::Display for Versions {

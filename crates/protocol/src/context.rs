@@ -55,6 +55,9 @@ pub(crate) struct Host {
     /// The hosts that it has revoked. They will never answer again.
     pub revoked: BTreeSet<HostId>,
     pub stations: StationList,
+    /// The newest that its build speaks.
+    pub build_version: crate::ProtocolVersion,
+    pub cluster_version: crate::ProtocolVersion,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
@@ -96,6 +99,8 @@ impl Host {
             configuration: Layout::default(),
             revoked: BTreeSet::new(),
             stations: StationList::default(),
+            build_version: crate::ProtocolVersion::newest(),
+            cluster_version: crate::ProtocolVersion::FIRST,
             replicas: 0,
             sync_times: SyncTimes::default(),
             speed: None,

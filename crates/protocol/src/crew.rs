@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName, SkyTime};
 
-use crate::{MemberId, Position, Seq, SessionId, Term, wire};
+use crate::{MemberId, Position, ProtocolVersion, Seq, SessionId, Term, wire};
 
 /// Everything about a session that never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +75,9 @@ pub struct Crew {
     /// What `loss_accepted` was when this crew was read from an earlier release's record. Only such a consent can have
     /// reopened a closed session.
     pub earlier_loss_accepted: Term,
+    /// Once this crew is committed, the session may use that version's messages and records. No later crew has a lower one.
+    #[serde(default)]
+    pub version: ProtocolVersion,
 }
 
 impl Crew {
@@ -92,6 +95,7 @@ impl Crew {
             loss_accepted: Term(0),
             stopped_at: SkyTime::ZERO,
             earlier_loss_accepted: Term(0),
+            version: ProtocolVersion::FIRST,
         }
     }
 

@@ -87,6 +87,10 @@ impl Stored {
             Self::Member { session, metadata, .. } => match wire::decode::<ReplicaMetadata>(metadata)
                 .map_err(unreadable)?
             {
+                metadata if metadata.newest_crew.version > crate::ProtocolVersion::newest() => Err(format!(
+                    "that has been raised to protocol version {}, which this build does not speak",
+                    metadata.newest_crew.version
+                )),
                 metadata if metadata.is_of(*session, host) => Ok(()),
                 metadata if metadata.member.host() == host => Err("that makes no sense to this build".into()),
                 metadata => Err(format!("that host {} wrote", metadata.member.host().0)),

@@ -39,6 +39,7 @@ impl From<EarlierCrew> for Crew {
             loss_accepted: it.loss_accepted,
             stopped_at: it.stopped_at,
             earlier_loss_accepted: it.loss_accepted,
+            version: crate::ProtocolVersion::FIRST,
         }
     }
 }
@@ -64,7 +65,7 @@ mod tests {
         let entry = wire::encode(&resumed);
         assert_eq!(Crew::decode(&entry).unwrap(), resumed);
         for version in [4, 5] {
-            let earlier = [&[version], &entry[1..entry.len() - 1]].concat();
+            let earlier = [&[version], &entry[1..entry.len() - 2]].concat();
             assert_eq!(Crew::decode(&earlier).unwrap(), reopened_crew());
         }
     }

@@ -31,6 +31,8 @@ pub enum StationError {
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
+    Unspoken(#[from] statite_cluster::Unspoken),
+    #[error(transparent)]
     Bind(#[from] BindError),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),

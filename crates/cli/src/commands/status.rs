@@ -1,5 +1,6 @@
 //! `statite status`: the cluster at a glance.
 
+mod builds;
 mod stations;
 
 use std::collections::BTreeMap;
@@ -9,14 +10,15 @@ use std::time::{Instant, SystemTime};
 use miette::{IntoDiagnostic, Result};
 use serde::Serialize;
 use serde_json::json;
-use statite_admin::{CREW, OperatorError, SessionSurvey};
+use statite_admin::{Build, CREW, OperatorError, SessionSurvey};
 use statite_cluster::ClusterFile;
+use statite_net::Rejection;
 use statite_protocol::HostId;
 use statite_protocol::wire::{HostStatus, Role, State, Wanted};
 use statite_sky::{CellId, ProcessId, Sky, SkyTime};
 
 use self::stations::Stations;
-use super::cluster::versions::Versions;
+use super::cluster::versions::{BuildColumns, Versions};
 use super::session::{condition, describe};
 use crate::cluster_files::hosts_or_processes;
 use crate::exit;
@@ -51,6 +53,8 @@ struct Row<'a> {
     follower_of: usize,
     state_bytes: u64,
     disk_failing: bool,
+    #[serde(flatten)]
+    build: BuildColumns,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -63,7 +67,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let versions = Versions::ask(&mut operator, &survey.answering_in(None));
     let stations = Stations::ask(&mut operator);
     let (sky, now) = (&operator.cluster().sky, operator.cluster().sky_time(Instant::now()));
-    let rows: Vec<_> = survey.hosts.iter().map(|(host, status)| Row::new(sky, now, *host, status)).collect();
+    let builds: BTreeMap<_, _> =
+        versions.rows.iter().filter_map(|row| Some((row.process(), row.build.0.as_ref()?))).collect();
+    let row = |(host, status): &(_, _)| Row::new(sky, now, *host, status, builds.get(host).copied());
+    let rows: Vec<_> = survey.hosts.iter().map(row).collect();
     let mut open = survey.sessions();
     open.retain(|session| session.is_open());
     let unserved: Vec<_> = open.iter().filter(|session| session.state() != Some(&State::Serving)).collect();
@@ -102,6 +109,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
             row.host.in_cell(row.cell)
         );
     }
+    let protocol = operator.cluster().file.protocol;
+    let of_hosts = builds.iter().map(|(host, &build)| (host.to_string(), build));
+    text += &builds::summary(protocol, of_hosts.chain(stations.builds()));
+    text.extend(
+        rows.iter()
+            .filter(|row| row.state == "outdated")
+            .filter_map(|row| Some(format!("\n{}", row.error.as_ref()?))),
+    );
+    let unraised = builds::unraised(protocol, &open);
+    if !unraised.is_empty() {
+        let names = list(unraised.iter().map(|it| it.escape_debug()));
+        text += &format!(
+            "\nThese sessions follow once all of their hosts and stations have heard of that version: {names}"
+        );
+    }
     let stale_elements = sky.stale_elements(SystemTime::now());
     text.extend(stale_elements.iter().map(|warning| format!("\n{warning}")));
     text += &describe::waiting(&open, &unheld);
@@ -119,6 +141,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "hosts": rows, "open_sessions": open.len() + unheld.len(), "without_source": without_source,
         "version": versions.newest, "behind": behind.map(|row| row.process().to_string()).collect::<Vec<_>>(),
         "not_serving": unserved.iter().map(halt).chain(unheld.iter().map(|it| describe::unheld_json(sky, it))).collect::<Vec<_>>(),
+        "protocol": protocol, "at_earlier_protocol": unraised,
         "stale_elements": stale_elements,
         "stuck_calls": stuck.iter().map(halt).collect::<Vec<_>>(),
         "stations": stations.rows, "sites_without_stations": stations.sites_without,
@@ -131,8 +154,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// With how many of their hosts are down. Only its own crew knows of a session, and one of those may have lost its disk.
 /// Hosts that are away do not count, since most hosts of a large sky always are.
 fn cells_that_may_hide_a_crew(rows: &[Row], file: &ClusterFile) -> BTreeMap<CellId, usize> {
-    let is_down =
-        |row: &&Row| matches!(row.state, "silent" | "faulty") && file.is_usable(row.host.in_cell(row.cell));
+    let is_down = |row: &&Row| {
+        matches!(row.state, "silent" | "faulty" | "outdated") && file.is_usable(row.host.in_cell(row.cell))
+    };
     let mut down = BTreeMap::new();
     rows.iter().filter(is_down).for_each(|row| *down.entry(row.cell).or_default() += 1);
     down.retain(|_, down| *down > CREW / 2);
@@ -145,6 +169,7 @@ impl<'a> Row<'a> {
         now: SkyTime,
         process: ProcessId,
         status: &Result<HostStatus, OperatorError>,
+        build: Option<&Build>,
     ) -> Self {
         let ProcessId { host, cell } = process;
         let sessions = status.as_ref().map_or(&[][..], |status| &status.sessions);
@@ -157,6 +182,7 @@ impl<'a> Row<'a> {
                 Ok(_) => "up",
                 Err(OperatorError::Unreachable(_)) if !sky.reachable(host, now) => "away",
                 Err(OperatorError::Unreachable(_)) => "silent",
+                Err(OperatorError::Rejected { reason: Rejection::PeerOutdated { .. }, .. }) => "outdated",
                 Err(_) => "faulty",
             },
             in_range_of: below.filter_map(|site| sky.site_name(site)).collect(),
@@ -168,6 +194,7 @@ impl<'a> Row<'a> {
                 .map(|held| held.needs.state_bytes)
                 .sum(),
             disk_failing: status.as_ref().is_ok_and(|status| status.disk_failing),
+            build: BuildColumns(build.cloned()),
             error: status.as_ref().err().map(ToString::to_string),
         }
     }

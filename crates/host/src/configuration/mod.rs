@@ -19,10 +19,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use statite_admin::{Departure, HostInfo, Removal, Reservation};
+use statite_admin::{Build, Departure, HostInfo, Removal, Reservation};
 use statite_cluster::gossip::{DiskId, Standing};
 use statite_cluster::{Cluster, Configuration, LayoutOrigin, Quorum, Signed, Unusable, read_secret};
-use statite_net::{Authority, Credential, Identity, Invalid, LastingKey, Shared, StationId, Trust, Versions};
+use statite_net::{Authority, Credential, Identity, Invalid, LastingKey, Shared, StationId, Trust};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::Layout;
 use statite_protocol::{Input, StationList};
@@ -219,7 +219,12 @@ impl Configurator {
     ) -> Result<(), HostError> {
         let mut stored = self.stored.lock();
         let before = self.cluster().file;
-        let has_changed = self.cluster.update(|newest| change(newest, &stored))?;
+        let has_changed = self.cluster.update(|newest| {
+            let changed = change(newest, &stored)?;
+            // This host would refuse every connection, and so could never be given a correction.
+            changed.file.require_spoken()?;
+            Ok(changed)
+        })?;
         let Cluster { file, configuration, .. } = self.cluster();
         if file.revoked.clone().extend(&before.revoked) {
             tracing::warn!(
@@ -429,8 +434,7 @@ impl Configurator {
             is_in_doubt: self.config.process().cell.is_first() && self.is_in_doubt.load(Ordering::SeqCst),
             confirmed_layout: self.notices.lock().confirmed,
             stamp: self.cluster().configuration.stamp,
-            build: env!("CARGO_PKG_VERSION").into(),
-            protocol: Versions::SPOKEN,
+            build: Build::own(),
             certificate: self.credential.lock().certificate().bytes().to_vec(),
             time: self.net.time(),
         }

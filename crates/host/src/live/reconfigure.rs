@@ -87,6 +87,7 @@ impl Live {
         self.planner.reconfigure(&cluster);
         self.driver.handle(now, Input::Layout(crate::configuration::layout_of(&cluster)));
         self.driver.handle(now, Input::RevokedHosts(cluster.file.revoked.hosts.clone()));
+        self.driver.handle(now, Input::ClusterVersion(cluster.file.protocol));
         self.driver.handle(now, crate::configuration::stations_of(&cluster));
         self.driver.handle(now, crate::service::keyed_services(&cluster.file));
         self.siblings.set_cells(cluster.file.book.cells());

@@ -112,6 +112,8 @@ impl Endpoint {
         if self.config.trust.has_revoked(certificate) {
             return Err(invalid(Invalid::Revoked));
         }
+        crate::version::require_current(&self.config, certificate.identity, peer_info.version)
+            .map_err(CloseReason::Rejected)?;
         let is_new = !matches!(link.stage, Stage::Open(_));
         if self.config.plane == Plane::Bulk && shared.holds_bulk() {
             return if is_new { Ok(Verdict::Wait) } else { Err(CloseReason::Lost) };

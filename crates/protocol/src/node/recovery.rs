@@ -440,6 +440,7 @@ impl Recovery {
             learners: Vec::new(),
             reformed: term,
             stopped_at: self.stopped_at,
+            version: self.crew.version.max(self.own.0.version),
             gaps: self.crew_of_own_log(end).gaps_after_recovery(end, term),
             ..self.crew.clone()
         };

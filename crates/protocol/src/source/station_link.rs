@@ -90,7 +90,8 @@ impl StationLink {
     }
 
     pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
-        let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } = report;
+        let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt, .. } =
+            report;
         if start != self.start {
             self.needs_refill_since = None;
             self.is_late &= self.record.is_none();
@@ -110,9 +111,9 @@ impl StationLink {
             record: self.record.clone()?,
             start,
             refuses_refills,
-            check: None,
             is_on_first_disk,
             is_in_doubt,
+            ..StationReport::default()
         })
     }
 

@@ -59,6 +59,8 @@ pub enum StationInput<P> {
     },
     /// The hosts that the configuration has revoked. Give it first, and at any change.
     RevokedHosts(BTreeSet<HostId>),
+    /// The configuration's, which this build must speak. Give it first, and at any change.
+    ClusterVersion(crate::ProtocolVersion),
     /// Give it first, unless it is [`Initialization::Done`], and when an operator has changed it.
     Initialization(Initialization),
     /// Its disk was empty or damaged. Each host that is to pass over the site will have done so within this time.
@@ -104,6 +106,7 @@ enum Change {
 /// It has no timers: call [`poll`](Self::poll) after any other call, and at no other time.
 pub struct Station<P> {
     start: StartId,
+    cluster_version: crate::ProtocolVersion,
     initialization: Initialization,
     /// See [`Self::has_lost_records`].
     records_lost_until: Time,
@@ -137,6 +140,7 @@ impl<P: Clone> Station<P> {
         let records = BTreeMap::from_iter(records);
         Self {
             start,
+            cluster_version: crate::ProtocolVersion::FIRST,
             initialization: Initialization::Done,
             records_lost_until: Time::ZERO,
             refill: Refill::new(&records),
@@ -170,6 +174,7 @@ impl<P: Clone> Station<P> {
             StationInput::Vouches { .. } => {}
             StationInput::Site { own, listed, revoked } => self.site.follow_list(own, listed, revoked),
             StationInput::RevokedHosts(hosts) => self.refill.revoked_hosts = hosts,
+            StationInput::ClusterVersion(version) => self.cluster_version = version,
             StationInput::Initialization(it) => self.initialization = it,
             StationInput::RecordsLost { orbit } => self.records_lost_until = now + orbit,
             _ if self.is_disk_stalled(now) => {}
@@ -286,6 +291,7 @@ impl<P: Clone> Station<P> {
             check,
             is_on_first_disk: self.initialization == Initialization::FirstDisk,
             is_in_doubt: self.is_in_doubt(&session),
+            version: self.cluster_version,
         });
         let message = FromStation::Record { session, report };
         self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));

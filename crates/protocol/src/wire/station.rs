@@ -107,6 +107,8 @@ pub struct StationReport {
     /// Nothing since the station started has shown that the record has every forced close and owner. Its disk may be old,
     /// and the only other record lost. Its notes count for nothing until it is refilled.
     pub is_in_doubt: bool,
+    /// The cluster's, as far as the station has heard.
+    pub version: crate::ProtocolVersion,
 }
 
 /// What a station asks and tells each host in its reach, once a second.

@@ -130,6 +130,7 @@ fn review(operator: &mut Operator, path: &Path) -> Result<Review> {
     let old = if operator.cluster().configuration.stamp.is_unsigned { &in_force } else { operator.cluster() };
 
     file.revoked.extend(&old.file.revoked);
+    file.protocol = file.protocol.max(old.file.protocol);
     file.endorsements.clone_from(&old.file.endorsements);
     // Like a revocation, an authority that another operator has added stays.
     let trusted = old.file.trust().authorities;
@@ -203,6 +204,9 @@ fn mistakes(old: &ClusterFile, Cluster { file: new, sky, .. }: &Cluster, has_los
     }
     if new.trust().authorities != old.trust().authorities {
         mistakes.push("authorities are changed by `statite cluster authority`".into());
+    }
+    if new.protocol != old.protocol {
+        mistakes.push("`protocol` is changed by `statite cluster raise`".into());
     }
     mistakes.extend(new.book.duplicate(&new.revoked.hosts));
     let hosts = new.book.host_ids();

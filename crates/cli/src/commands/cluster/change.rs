@@ -181,11 +181,13 @@ impl<'a> Change<'a> {
         self.local.file.trust().authorities.contains(authority)
     }
 
-    /// The operator's own file, with the authorities in force.
+    /// The operator's own file, with the authorities and the protocol in force.
     pub fn own(&self) -> ClusterFile {
-        let ClusterFile { authority, next_authority, rival_authorities, endorsements, revoked, .. } =
-            self.current();
+        let ClusterFile {
+            authority, next_authority, rival_authorities, endorsements, revoked, protocol, ..
+        } = self.current();
         let mut own = ClusterFile {
+            protocol,
             authority,
             next_authority,
             rival_authorities,
@@ -439,7 +441,10 @@ impl Outcome {
                 Err(
                     error @ (OperatorError::NotStored { .. }
                     | OperatorError::Rejected {
-                        reason: Rejection::PeerCredential(_) | Rejection::Version { .. },
+                        reason:
+                            Rejection::PeerCredential(_)
+                            | Rejection::Version { .. }
+                            | Rejection::PeerOutdated { .. },
                         ..
                     }),
                 ) => outcome.host_faults.push(error.to_string()),

@@ -6,6 +6,7 @@ mod authority;
 mod change;
 mod difference;
 mod layout_change;
+mod raise;
 mod reopen;
 pub(super) mod revoke;
 pub mod versions;
@@ -75,6 +76,8 @@ enum Action {
     },
     /// Write credentials for the stations that sites lack, wait until those run, and add them. Exits with 1 if one does not run
     AddStations(add_stations::Args),
+    /// End an upgrade: require a later version of the protocol. No host or station can go back afterwards
+    Raise(raise::Args),
     /// Permanently revoke a client, a host, a station or a credential
     #[command(subcommand)]
     Revoke(revoke::Target),
@@ -93,6 +96,7 @@ pub fn run(Args { action, key, operator: out }: Args) -> Result<ExitCode> {
             apply::apply(&out, key, file.as_deref(), force, without_majority)
         }
         Action::AddStations(args) => add_stations::run(&out, key, args),
+        Action::Raise(args) => raise::run(&out, key, args),
         Action::Revoke(target) => revoke::run(&out, key, target),
         Action::Authority(step) => authority::run(&out, key, step),
     }
@@ -111,8 +115,9 @@ fn show(out: &OperatorArgs) -> Result<ExitCode> {
     let services = file.services.iter().map(|(name, it)| format!("Service\t{name}, at {}\n", it.address()));
     let services = String::from_iter(services);
     let text = format!(
-        "Version\t{}\nHosts\t{}, in {}\nSites\t{}\n{services}Authority\t{}\nRevoked\t{}, {}, {}\n\n{}\n{}",
+        "Version\t{}\nProtocol\t{}\nHosts\t{}, in {}\nSites\t{}\n{services}Authority\t{}\nRevoked\t{}, {}, {}\n\n{}\n{}",
         file.version,
+        file.protocol,
         file.book.host_ids().len(),
         count(file.book.cells().into(), "cell"),
         list(&sites),
@@ -124,7 +129,7 @@ fn show(out: &OperatorArgs) -> Result<ExitCode> {
         versions.summary(),
     );
     let json = json!({
-        "version": file.version, "cells": file.book.cells(), "sites": sites, "authorities": authorities,
+        "version": file.version, "protocol": file.protocol, "cells": file.book.cells(), "sites": sites, "authorities": authorities,
         "revoked": revoked, "services": file.services, "hosts": versions.rows,
     });
     out.print(json, &text);

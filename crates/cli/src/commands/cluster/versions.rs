@@ -2,8 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use serde::Serialize;
-use statite_admin::{HostInfo, Operator, OperatorError};
+use serde::{Serialize, Serializer};
+use serde_json::json;
+use statite_admin::{Build, HostInfo, Operator, OperatorError};
 use statite_cluster::Stamp;
 use statite_net::{CellId, Certificate, HostId, ProcessId};
 
@@ -23,13 +24,33 @@ pub struct Row {
     /// `current`, `behind`, `edited`, `silent` or `faulty`.
     pub configuration: &'static str,
     pub version: Option<u64>,
-    build: Option<String>,
-    protocol: Option<String>,
+    #[serde(flatten)]
+    pub build: BuildColumns,
     fingerprint: Option<String>,
     expires: Option<String>,
     expires_soon: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
+}
+
+/// A process's build, if it has answered, as the fields `build` and `protocol`.
+#[derive(Clone, Default)]
+pub struct BuildColumns(pub Option<Build>);
+
+impl BuildColumns {
+    fn release(&self) -> Option<String> {
+        self.0.as_ref().map(|it| it.release.clone())
+    }
+
+    fn protocol(&self) -> Option<String> {
+        self.0.as_ref().map(|it| it.protocol.to_string())
+    }
+}
+
+impl Serialize for BuildColumns {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        json!({ "build": self.release(), "protocol": self.protocol() }).serialize(serializer)
+    }
 }
 
 impl Versions {
@@ -47,7 +68,8 @@ impl Versions {
     pub fn table(&self) -> String {
         let line = |row: &Row| {
             let texts =
-                [&row.build, &row.protocol, &row.fingerprint, &row.expires].map(|it| or_dash(it.as_ref()));
+                [row.build.release(), row.build.protocol(), row.fingerprint.clone(), row.expires.clone()]
+                    .map(or_dash);
             format!(
                 "{}\t{}\t{}\t{}\n",
                 row.process(),
@@ -84,7 +106,7 @@ impl Versions {
 impl Row {
     fn new(process: ProcessId, info: Result<HostInfo, OperatorError>, newest: Stamp) -> Self {
         let row = Self { host: process.host.0, cell: process.cell, ..Self::default() };
-        let HostInfo { stamp, build, protocol, certificate, time, .. } = match info {
+        let HostInfo { stamp, build, certificate, time, .. } = match info {
             Ok(info) => info,
             Err(OperatorError::Unreachable(_)) => return Self { configuration: "silent", ..row },
             Err(error) => return Self { configuration: "faulty", error: Some(error.to_string()), ..row },
@@ -98,8 +120,7 @@ impl Row {
                 _ => "behind",
             },
             version: Some(stamp.version),
-            build: Some(build),
-            protocol: Some(protocol.to_string()),
+            build: BuildColumns(Some(build)),
             fingerprint: certificate.map(|it| it.fingerprint.to_string()),
             expires: expires.map(|end: SystemTime| humantime::format_rfc3339_seconds(end).to_string()),
             expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < time),

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use statite_admin::{LinkState, Operator, StationInfo};
+use statite_admin::{Build, LinkState, Operator, StationInfo};
 use statite_cluster::Cluster;
 use statite_net::{Certificate, SiteName, StationId};
 use statite_protocol::{HeldCounts, StationReadiness};
 
-use crate::commands::cluster::versions::EXPIRES_SOON;
+use crate::commands::cluster::versions::{BuildColumns, EXPIRES_SOON};
 use crate::output::list;
 
 const CUT: &str = "cut";
@@ -27,6 +27,8 @@ pub struct Row {
     state: State,
     /// Of the configuration.
     version: Option<u64>,
+    #[serde(flatten)]
+    build: BuildColumns,
     sessions: Option<u64>,
     expires_soon: bool,
     /// To each of its site's other stations.
@@ -71,6 +73,10 @@ impl Stations {
             rows: ids.into_iter().zip(infos).map(row).collect(),
             sites_without: sites.filter(|&site| file.stations_at(site).next().is_none()).collect(),
         }
+    }
+
+    pub fn builds(&self) -> impl Iterator<Item = (String, &Build)> {
+        self.rows.iter().filter_map(|row| Some((format!("station {}", row.id), row.build.0.as_ref()?)))
     }
 
     /// A count, and one line for each problem. Each line begins with a line break.
@@ -147,6 +153,7 @@ impl Row {
                 },
             },
             version: info.map(|it| it.stamp.version),
+            build: BuildColumns(info.map(|it| it.build.clone())),
             sessions: info.map(|it| it.sessions),
             expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < now),
             messages: info.map(|it| it.messages),
