@@ -65,13 +65,13 @@ fn shape_of_every_note() -> String {
 #[test]
 fn stored_types_change_only_with_the_version() {
     let shapes = [
-        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "a9bca36d"),
+        ("ReplicaMetadata", shape::<ReplicaMetadata>(&spec()), "008b4043"),
         ("Ancestor", shape::<Ancestor>(&[]), "72ba2457"),
-        ("Tombstone", shape::<Tombstone>(&[]), "0bb59bba"),
+        ("Tombstone", shape::<Tombstone>(&[]), "c5bb3c23"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "f270b868"),
         ("Note", shape_of_every_note(), "68d60b5a"),
-        ("Crew", shape::<Crew>(&[]), "4588f779"),
+        ("Crew", shape::<Crew>(&[]), "0c556ba9"),
         ("BaseMetadata", shape::<BaseMetadata>(&[]), "ac8ddcd6"),
         ("Ledger", shape::<Ledger>(&[]), "90a2f360"),
         ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),

@@ -60,4 +60,5 @@ mod tombstones;
 mod undo;
 mod unseen_rollbacks;
 mod upgrades;
+mod versions;
 mod vouching;

@@ -434,6 +434,8 @@ fn is_logged_again(entry: &Entry, is_forced: bool) -> bool {
     use Note::{Afresh, Answered, Claimed, Confirmed, Left, Returned, Served, Succeeded, Vouched};
     let is_repeated = |note: &Note| {
         let is_of_client = matches!(note, Claimed(..) | Afresh(_) | Confirmed(..) | Left(_) | Returned(_));
+        #[cfg(feature = "next-version")]
+        let is_of_client = is_of_client || crate::faults::builds::is_new(note);
         let is_plain_close = matches!(note, Note::Closure(_)) && !is_forced;
         let is_of_service = matches!(note, Answered(_) | Succeeded(..));
         is_of_client || is_plain_close || is_of_service || matches!(note, Served { .. } | Vouched(_))

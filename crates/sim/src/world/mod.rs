@@ -113,6 +113,11 @@ impl World {
     /// Runs until the cluster has recovered from its last fault, or a check fails. Then it makes the plan's second
     /// run, if it has one.
     pub fn finish(mut self) -> Report {
+        #[cfg(feature = "next-version")]
+        if self.plan.is_mixed && statite_protocol::ProtocolVersion::newest().is_first() {
+            use statite_protocol::next_version::{SEVEN, as_build};
+            return as_build(SEVEN, || self.finish());
+        }
         let violation = self.run_while(|world| !matches!(world.stage, Stage::Done)).err();
         if violation.is_some() {
             self.trace_statuses();

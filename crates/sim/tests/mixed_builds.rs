@@ -1,0 +1,29 @@
+//! Seeds in which the cluster is upgraded. Only tests have version 7, so `statite sim` cannot run them. To run others:
+//!
+//!     MIXED_SEEDS=46000001000..46000002000 cargo test -p statite-sim --test mixed_builds
+
+use statite_sim::{Detail, Plan, Trace, World, sweep_plans};
+
+#[test]
+fn a_cluster_that_is_upgraded_amid_faults_keeps_every_promise() {
+    let seeds = std::env::var("MIXED_SEEDS").unwrap_or("46000000000..46000000150".into());
+    let (first, end) = seeds.split_once("..").expect("MIXED_SEEDS is FIRST..END");
+    let sweep = sweep_plans(Plan::mixed, first.parse().unwrap()..end.parse().unwrap(), 4, |_| {});
+    if let Some(first) = sweep.failures.first() {
+        World::new(Plan::mixed(first.seed), Trace::to(Detail::Story, |line| println!("{line}"))).finish();
+    }
+    let failures = Vec::from_iter(sweep.failures.iter().map(|it| (it.seed, &it.violation)));
+    assert!(failures.is_empty(), "{failures:#?}");
+
+    for what in [
+        "hosts upgraded",
+        "hosts put back to the earlier build",
+        "sessions raised",
+        "sessions raised beside outdated hosts",
+        "records of version 7",
+        "recoveries",
+    ] {
+        println!("{what}: {}", sweep.tally.get(what));
+        assert!(sweep.tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
