@@ -139,7 +139,9 @@ fn a_host_that_accepted_just_before_the_raise_does_not_join_if_it_is_outdated() 
         as_build(SIX, || stage.start(3));
         tell(stage, &[0, 1, 2], &[0]);
         stage.run(1100);
-        stage.intercept(|from, _, _| if from == 3 { Fate::Hold } else { Fate::Deliver });
+        stage.intercept(
+            |_, _, body| if matches!(body, PeerBody::Accept(_)) { Fate::Hold } else { Fate::Deliver },
+        );
         stage.wanted = vec![0, 3, 1];
         stage.run_until("it has accepted", |stage| stage.holds_a_message());
         tell(stage, &[], &[1]);
