@@ -106,8 +106,9 @@ impl StationLink {
     }
 
     pub fn only_raises_mark(&self, report: &StationReport) -> bool {
-        let &StationReport { ref record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } =
-            report;
+        let &StationReport {
+            ref record, start, refuses_refills, check, is_on_first_disk, is_in_doubt, ..
+        } = report;
         (start, refuses_refills, check, is_on_first_disk, is_in_doubt)
             == (self.start, self.refuses_refills, None, self.is_on_first_disk, self.is_in_doubt)
             && self.record.as_ref().is_some_and(|earlier| record.has_only_risen_from(earlier))
