@@ -171,7 +171,10 @@ fn check_entries(version: u32) {
             EntryKind::Turns => (wire::encode(&wire::decode::<Recording>(data).unwrap()), wire::encode(&())),
             EntryKind::Crew => {
                 let crew = Crew::decode(data).unwrap();
-                (wire::encode(&crew), wire::encode(&crew.loss_accepted))
+                (
+                    wire::encode(&crew),
+                    wire::encode(&(crew.loss_accepted, statite_protocol::ProtocolVersion::FIRST)),
+                )
             }
         };
         assert_eq!(again, [&[6], &data[1..], &added[1..]].concat());
