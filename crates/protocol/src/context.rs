@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use crate::attempts::Attempts;
 use crate::bookings::KnownBookings;
+use crate::delays::Delays;
+use crate::member::Unsteadiness;
 use crate::peer_speeds::PeerSpeeds;
 use crate::senders::Senders;
 use crate::sync_times::SyncTimes;
@@ -58,6 +60,8 @@ pub(crate) struct Host {
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
+    pub delays: Delays,
+    pub unsteadiness: Unsteadiness,
     /// This host's speed, once it has run a trial.
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
@@ -98,6 +102,8 @@ impl Host {
             stations: StationList::default(),
             replicas: 0,
             sync_times: SyncTimes::default(),
+            delays: Delays::default(),
+            unsteadiness: Unsteadiness::default(),
             speed: None,
             peer_speeds: PeerSpeeds::default(),
             bookings: KnownBookings::default(),

@@ -1,6 +1,7 @@
 //! The timeouts that depend on one another, and the inequalities between them, which the compiler checks.
 //!
-//! After the abrupt loss of a source, they expire in this order:
+//! After the abrupt loss of a source, they expire in this order by default. A leader that has measured its crew
+//! asks for another election timeout, lease and promise, which are usually far shorter: see `member/timeouts.rs`.
 //!
 //! | After | What happens |
 //! |---|---|
@@ -27,9 +28,14 @@ const fn millis(span: Duration) -> usize {
 /// Raft's clock. A tick that is missed is never made up.
 pub(crate) const TICK: Duration = ms(25);
 pub(crate) const HEARTBEAT_TICKS: usize = 2;
-/// The least election timeout.
+/// The election timeout that a leader asks for until it has measured its crew, and its bounds afterwards.
 pub(crate) const ELECTION_TICKS: usize = 16;
-/// What the standby, any other voter and a voter that is being removed add to that. The last two also add their
+pub(crate) const DEFAULT_TIMEOUT: Duration = ms((ELECTION_TICKS * millis(TICK)) as u64);
+pub(crate) const SHORTEST_TIMEOUT: Duration = ms(40);
+pub(crate) const LONGEST_TIMEOUT: Duration = ms(1000);
+/// Between neighbours: three round trips, for the pre-vote, the vote and the first commit.
+pub(crate) const ELECTION_TAKES: Duration = ms(22);
+/// What the standby, any other voter and a voter that is being removed add to the default. The last two also add their
 /// rank in the crew, so that no two members stand at once.
 pub(crate) const STANDBY_DELAY_TICKS: usize = 1;
 pub(crate) const VOTER_DELAY_TICKS: usize = 4;

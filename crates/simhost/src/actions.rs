@@ -20,7 +20,7 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
         Action::Greet(_) => host.greet(),
         Action::Notice { session, notice } => host.observe(session, notice)?,
         // Calls and plans keep nothing here.
-        Action::Forget { .. } | Action::AncestorTerm { .. } => {}
+        Action::Forget { .. } | Action::AncestorTerm { .. } | Action::RenewCall { .. } => {}
 
         Action::Trial => {
             let (speed, cores) = host.trial();

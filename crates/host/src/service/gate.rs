@@ -23,7 +23,7 @@ use super::early_answer::HearingOut;
 use super::trim::Trimmed;
 use crate::clock::Clock;
 
-/// When the lease that covers one call ends. A fence brings that forward.
+/// When the lease that covers one call ends. A renewal puts that off, and a fence brings it forward.
 #[derive(Clone, Debug)]
 pub(crate) struct LeaseEnd {
     clock: Clock,
@@ -37,6 +37,10 @@ impl LeaseEnd {
 
     pub fn make_now(&self) {
         *self.end.lock() = Time::ZERO;
+    }
+
+    pub fn move_to(&self, end: Time) {
+        *self.end.lock() = end;
     }
 
     fn has_come(&self) -> bool {

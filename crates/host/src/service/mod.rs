@@ -24,7 +24,7 @@ use statite_membrane::{Bundle, Engine, Program};
 use statite_protocol::wire::Response;
 use statite_protocol::{
     BundleHash, Call, CallRequest, Input, LONGEST_REQUEST, RequestEnd, RequestId, ServiceAnswer, SessionId,
-    SessionSpec, Term,
+    SessionSpec, Term, Time,
 };
 use statite_store::Bundles;
 use statite_sys::Worker;
@@ -122,6 +122,10 @@ impl ServiceCallers {
     /// left is followed to its end, so that the next source does not take a conflict for its answer.
     pub fn end_lease(&mut self, session: SessionId) {
         self.leases.remove(&session).inspect(LeaseEnd::make_now);
+    }
+
+    pub fn renew(&self, session: SessionId, not_after: Time) {
+        self.leases.get(&session).inspect(|lease| lease.move_to(not_after));
     }
 
     pub fn note_term(&self, session: SessionId, ancestor: SessionId, term: Term) {

@@ -98,7 +98,7 @@ impl Client {
     }
 
     fn follow_source(&mut self, now: Time, from: HostId, emit: &Emit) {
-        if (emit.term, emit.since) > (self.term, self.since) {
+        if self.candidate.take().is_some() || (emit.term, emit.since) > (self.term, self.since) {
             // Whatever the source had received and not yet run is gone.
             self.outbound.start_again(self.acknowledged);
             self.since = emit.since;

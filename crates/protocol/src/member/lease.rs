@@ -1,48 +1,64 @@
 //! Why only one host emits at a time, with no help from synchronised clocks.
 //!
-//! A leader stamps its messages with its own clock, and followers echo the stamp. Once a majority
-//! has echoed a stamp, the leader may emit until [`LEASE`] after it. A follower that echoes
+//! A leader stamps its messages with its own clock and a [`Timeout`], and followers echo both. Once a majority
+//! has echoed a stamp, the leader may emit for that timeout's lease after it. A follower that echoes
 //! promises to make any later leader wait at least that long. Every election includes one member
 //! of that majority, whose vote carries what is left of the promise.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::timing::{LEASE, PROMISE};
+use super::consensus::Consensus;
+use crate::timing::LONGEST_TIMEOUT;
+use crate::wire::Timeout;
 use crate::{Crew, MemberId, Term, Time};
 
 #[derive(Default)]
 pub(super) struct Lease {
-    /// The latest stamp from a leader, and its term.
-    heard: Option<(Term, Time)>,
+    /// The latest stamp from a leader, with its term and timeout.
+    heard: Option<(Term, Time, Timeout)>,
     promised_until: Time,
-    /// The latest stamp that each follower has echoed in this member's current term as leader.
-    echoed: BTreeMap<MemberId, Time>,
+    /// The latest stamp that each follower has echoed in this member's current term as leader, and the latest end
+    /// of a lease that it has granted.
+    echoed: BTreeMap<MemberId, (Time, Time)>,
     /// An earlier leader may emit until then.
     wait_until: Time,
 }
 
+impl Consensus {
+    pub fn are_earlier_leases_over(&self, now: Time) -> bool {
+        now >= self.lease.wait_until
+    }
+}
+
 impl Lease {
-    pub fn heard_leader(&mut self, now: Time, term: Term, stamp: Time) {
-        self.heard = self.heard.max(Some((term, stamp)));
-        self.promise(now);
+    pub fn heard_leader(&mut self, now: Time, term: Term, stamp: Time, timeout: Timeout) {
+        self.heard = self.heard.max(Some((term, stamp, timeout)));
+        self.promise(now, timeout);
     }
 
-    pub fn promise(&mut self, now: Time) {
-        self.promised_until = now + PROMISE;
+    /// A promise is never shortened, since it may cover an earlier leader's longer lease.
+    pub fn promise(&mut self, now: Time, timeout: Timeout) {
+        self.promised_until = self.promised_until.max(now + timeout.promise());
     }
 
     pub fn echo(&self, term: Term) -> Option<Time> {
-        self.heard.filter(|&(heard, _)| heard == term).map(|(_, stamp)| stamp)
+        self.heard.filter(|&(heard, ..)| heard == term).map(|(_, stamp, _)| stamp)
     }
 
+    /// The timeout that came with that stamp.
+    pub fn echoed_timeout(&self) -> Timeout {
+        self.heard.map_or(Timeout::NONE, |(.., timeout)| timeout)
+    }
+
+    /// The wait counts too, since a fence can turn a long promise into that.
     pub fn promise_left(&self, now: Time) -> Duration {
-        self.promised_until.since(now)
+        self.promised_until.max(self.wait_until).since(now)
     }
 
     /// Notes a promise that a voter made to someone else, or a wait that a fence passed on.
     pub fn must_wait(&mut self, now: Time, left: Duration) {
-        self.wait_until = self.wait_until.max(now + left.min(PROMISE));
+        self.wait_until = self.wait_until.max(now + left.min(Timeout::of(LONGEST_TIMEOUT).promise()));
     }
 
     /// The leader to whom the promise was made has stopped for good.
@@ -59,9 +75,9 @@ impl Lease {
         self.wait_until
     }
 
-    pub fn echoed(&mut self, now: Time, by: MemberId, stamp: Time) {
-        let latest = self.echoed.entry(by).or_default();
-        *latest = stamp.min(now).max(*latest);
+    pub fn echoed(&mut self, now: Time, by: MemberId, stamp: Time, timeout: Timeout) {
+        let ((latest, until), stamp) = (self.echoed.entry(by).or_default(), stamp.min(now));
+        (*latest, *until) = (stamp.max(*latest), (stamp + timeout.lease()).max(*until));
     }
 
     pub fn keep_only(&mut self, crew: &Crew) {
@@ -70,11 +86,20 @@ impl Lease {
 
     /// When the leader `me` must stop emitting, unless it hears more.
     pub fn expiry(&self, me: MemberId, crew: &Crew) -> Time {
-        let has_majority = |&&stamp: &&Time| {
+        self.of_majority(me, crew, |&(_, until)| until)
+    }
+
+    /// The latest stamp that a majority has echoed.
+    pub fn answered(&self, me: MemberId, crew: &Crew) -> Time {
+        self.of_majority(me, crew, |&(stamp, _)| stamp)
+    }
+
+    fn of_majority(&self, me: MemberId, crew: &Crew, part: impl Fn(&(Time, Time)) -> Time) -> Time {
+        let has_majority = |&time: &Time| {
             crew.majority(|member| {
-                member == me || self.echoed.get(&member).is_some_and(|&echo| echo >= stamp)
+                member == me || self.echoed.get(&member).is_some_and(|it| part(it) >= time)
             })
         };
-        self.echoed.values().filter(has_majority).max().map_or(Time::ZERO, |&stamp| stamp + LEASE)
+        self.echoed.values().map(&part).filter(has_majority).max().unwrap_or(Time::ZERO)
     }
 }

@@ -104,6 +104,7 @@ pub(super) fn from_raft(message: &pb::Message) -> RaftMessage {
         rejected: message.reject.then_some(Index(message.reject_hint)),
         crew: snapshot.and_then(crew_in_snapshot).map(Box::new),
         stamp: None,
+        timeout: wire::Timeout::default(),
         promised: None,
         can_rebuild: false,
     }

@@ -26,7 +26,7 @@ impl CommitWatch {
         let (now, consensus) = (ctx.now, &member.consensus);
         let before = std::mem::replace(&mut self.committed, consensus.rebuildable());
         let is_idle = self.committed >= consensus.end().index;
-        if consensus.has_lease(now)
+        if consensus.is_answered(now)
             && (self.committed > before || (is_idle && could_commit(ctx, member, tracker)))
         {
             self.well_at = now;

@@ -13,9 +13,13 @@ use std::time::Duration;
 use super::cached_position::ASK_AGAIN_AFTER;
 use crate::context::Context;
 use crate::ledger::REJECTED_FROM;
+use crate::timing::LEASE;
 use crate::{
     Action, Call, Event, Ledger, MAX_PAYLOAD, Note, Rejected, Seq, ServiceAnswer, ServicePosition, Term, Time,
 };
+
+/// The host is told of a longer lease once that adds this much.
+const RENEWAL_STEP: Duration = Duration::from_millis(10);
 
 pub(super) struct Effects {
     /// The last effect whose answer is logged or queued to be.
@@ -24,6 +28,8 @@ pub(super) struct Effects {
     noted: Seq,
     /// When the next call may go. [`Time::NEVER`] while a call is in progress.
     call_at: Time,
+    /// For a call of its own that is in progress: until when it may leave, and the latest that renewals make that.
+    leaves_by: Option<(Time, Time)>,
     /// The next effect has been rejected, and the note of that is not committed yet.
     awaits_note: bool,
     /// When the first, the last but one and the last of the present run of calls failed.
@@ -53,6 +59,7 @@ impl Effects {
             answered,
             noted: answered,
             call_at: Time::ZERO,
+            leaves_by: None,
             awaits_note: false,
             failures: None,
             position: None,
@@ -128,6 +135,7 @@ impl Effects {
 
     /// `committed` holds only effects whose entries are committed.
     pub fn issue(&mut self, ctx: &mut Context, term: Term, lease: Time, committed: &Ledger) {
+        self.renew(ctx, lease);
         let number = self.answered.next();
         if number <= committed.effects.last()
             && !self.awaits_note
@@ -140,6 +148,7 @@ impl Effects {
     }
 
     pub fn ask_position(&mut self, ctx: &mut Context, term: Term, lease: Time) {
+        self.renew(ctx, lease);
         if self.position.is_none() && self.is_due(ctx, Seq(0)) {
             self.asked_in = term;
             self.call(ctx, term, lease, self.question.clone());
@@ -158,6 +167,7 @@ impl Effects {
     }
 
     pub fn repeat_question(&mut self, ctx: &mut Context, term: Term, lease: Time) {
+        self.renew(ctx, lease);
         if let Some(first) = self.doubted_in
             && ctx.is_due(self.repeat_at)
             && self.is_due(ctx, Seq(0))
@@ -179,8 +189,18 @@ impl Effects {
         ctx.is_due(at)
     }
 
+    /// A short lease may end before the host has connected to the service, or has written all of the request.
+    fn renew(&mut self, ctx: &mut Context, lease: Time) {
+        if let Some((not_after, latest)) = &mut self.leaves_by
+            && lease.min(*latest) > *not_after + RENEWAL_STEP
+        {
+            *not_after = lease.min(*latest);
+            ctx.act(Action::RenewCall { session: ctx.session, not_after: *not_after });
+        }
+    }
+
     fn call(&mut self, ctx: &mut Context, term: Term, not_after: Time, call: Call) {
-        self.call_at = Time::NEVER;
+        (self.call_at, self.leaves_by) = (Time::NEVER, Some((not_after, ctx.now + LEASE)));
         let now = ctx.now;
         ctx.attempts().on_call(now, term, &call);
         ctx.act(Action::Call { session: ctx.session, term, call, not_after });
@@ -188,7 +208,7 @@ impl Effects {
 
     /// Returns what to log, if this is the answer that was awaited.
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) -> Option<Answered> {
-        self.call_at = now;
+        (self.call_at, self.leaves_by) = (now, None);
         let (first, previous) = self.failures.map_or((now, now), |(first, _, last)| (first, last));
         self.failures = answer.is_missing().then_some((first, previous, now));
         if let Some((_, answer)) = answer.to_effect().filter(|it| it.0 == self.answered.next()) {

@@ -55,6 +55,7 @@ mod stalls;
 mod stations;
 mod status;
 mod suspensions;
+mod timeouts;
 mod tokens;
 mod tombstones;
 mod undo;

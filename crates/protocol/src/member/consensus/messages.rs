@@ -11,8 +11,9 @@ use super::Consensus;
 use crate::context::Context;
 use crate::member::redundancy::Redundancy;
 use crate::member::relay::{self, Via};
+use crate::member::timeouts::Timeouts;
 use crate::member::translate;
-use crate::wire::{MemberMessage, RaftMessage, Relay};
+use crate::wire::{MemberMessage, RaftMessage, Relay, Timeout};
 use crate::{Entry, Index, MemberId, Ticket, Time};
 
 const HELD_LIMIT: usize = 16_384;
@@ -27,20 +28,11 @@ pub(crate) struct Sending<'a> {
 
 impl Consensus {
     pub fn step(&mut self, ctx: &mut Context, from: MemberId, message: RaftMessage) {
-        let RaftMessage { term, stamp, promised, can_rebuild, .. } = message;
+        let RaftMessage { term, stamp, timeout, promised, can_rebuild, .. } = message;
         let Some(message) = translate::to_raft(from, self.me, message, self.end().index) else { return };
         let kind = message.msg_type;
         if kind == MessageType::MsgAppend && (self.is_disk_behind(ctx) || self.held.len() > HELD_LIMIT) {
             return;
-        }
-        if kind == MessageType::MsgRequestPreVote && self.takes_precedence(from, &message) {
-            return;
-        }
-        if self.is_outdated_rejection(&message) {
-            return;
-        }
-        if let Some(left) = promised {
-            self.lease.must_wait(ctx.now, left);
         }
         // A message that a later one has overtaken does not show that its leader is still alive.
         let is_overtaken = is_from_leader(kind) && stamp.is_some() && stamp < self.lease.echo(term);
@@ -48,13 +40,28 @@ impl Consensus {
         if is_overtaken && self.raft.state == raft::StateRole::PreCandidate {
             return;
         }
-        let silence = self.raft.election_elapsed;
+        if is_from_leader(kind) && self.timers.awaits_candidate(ctx.now, term) {
+            return;
+        }
+        if self.election_ignores(ctx.now, &message, timeout) || self.is_outdated_rejection(&message) {
+            return;
+        }
+        if let Some(left) = promised.filter(|_| !message.reject) {
+            self.lease.must_wait(ctx.now, left);
+        }
+        let is_in_vain = is_overtaken || (is_from_leader(kind) && timeout == Timeout::NONE);
+        let (silence, led) = (self.raft.election_elapsed, self.is_leader());
         self.step_raft(ctx, message);
-        if is_overtaken {
+        if is_in_vain {
             self.raft.election_elapsed = silence;
         }
-        if kind == MessageType::MsgRequestPreVote {
-            self.note_answer_to_pre_vote(from);
+        if led && !self.is_leader() {
+            self.on_deposed(ctx);
+        }
+        match kind {
+            MessageType::MsgRequestPreVote => self.note_answer_to_pre_vote(ctx.now, from),
+            MessageType::MsgRequestVote | MessageType::MsgRequestVoteResponse => self.timers.on_vote(term),
+            _ => {}
         }
 
         if is_echo(kind) && term == self.term() && self.is_leader() {
@@ -62,10 +69,15 @@ impl Consensus {
         }
         let Some(stamp) = stamp.filter(|_| term == self.term()) else { return };
         if is_from_leader(kind) && self.leader() == Some(from) {
-            self.lease.heard_leader(ctx.now, term, stamp);
+            self.lease.heard_leader(ctx.now, term, stamp, timeout);
+            if !is_in_vain {
+                self.timers.heard_leader(ctx.now, term, timeout);
+            }
             self.last_followed = Some(from);
         } else if is_echo(kind) && self.is_leader() && self.crew().contains(from) {
-            self.lease.echoed(ctx.now, from, stamp);
+            self.lease.echoed(ctx.now, from, stamp, timeout);
+            let crew = &self.raft.store().crew;
+            self.timeouts.on_echo(ctx, stamp, |timed| self.lease.answered(self.me, crew) >= timed);
         }
     }
 
@@ -86,7 +98,7 @@ impl Consensus {
         let _ = self.raft.step(message);
         if self.is_leader() && !led {
             self.lease.began_leading();
-            self.redundancy = Redundancy::default();
+            (self.redundancy, self.timeouts) = (Redundancy::default(), Timeouts::default());
         }
         self.store_raft_changes(ctx);
     }
@@ -149,10 +161,17 @@ impl Consensus {
     }
 
     fn send(&mut self, ctx: &mut Context, message: &pb::Message, indirect: &[(MemberId, Via)]) {
-        let mut translated = translate::from_raft(message);
+        let (mut translated, to) = (translate::from_raft(message), MemberId(message.to));
         match message.msg_type {
-            kind if is_from_leader(kind) => translated.stamp = Some(ctx.now),
+            kind if is_from_leader(kind) => {
+                translated.stamp = Some(ctx.now);
+                let fitted = self.timeouts.ask(ctx, to);
+                // When a route through the site ends, messages stop for as long as it was quicker than the mesh.
+                translated.timeout =
+                    if ctx.site_route_to(to.host()).is_some() { Timeout::default() } else { fitted };
+            }
             kind if is_echo(kind) => {
+                translated.timeout = self.lease.echoed_timeout();
                 (translated.stamp, translated.can_rebuild) =
                     (self.lease.echo(translated.term), self.can_rebuild())
             }
@@ -161,7 +180,6 @@ impl Consensus {
             }
             _ => {}
         }
-        let to = MemberId(message.to);
         match indirect.iter().find(|&&(member, _)| member == to && translated.is_append()) {
             Some(&(_, via)) => relay::send(ctx, self.me, to, translated, via),
             None => ctx.tell(self.me, to, MemberMessage::Raft(translated)),

@@ -46,7 +46,7 @@ impl Consensus {
 
     /// Nothing waits for this write.
     pub fn record_bounds(&mut self, ctx: &mut Context) {
-        let has_leader = if self.is_leader() { self.has_lease(ctx.now) } else { self.hears_leader() };
+        let has_leader = if self.is_leader() { self.is_answered(ctx.now) } else { self.hears_leader() };
         if self.keeper.look(ctx, self.committed_position(), has_leader && self.crew().is_confirmed()) {
             ctx.write(Write::Metadata(wire::encode(&self.metadata())));
         }

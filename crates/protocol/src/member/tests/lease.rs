@@ -5,7 +5,7 @@ use raft::eraftpb::MessageType::{MsgHeartbeatResponse, MsgRequestVoteResponse};
 use super::{EVERYONE, Group, message};
 use crate::fixtures::{at, crew, joint_crew, member, ms};
 use crate::member::lease::Lease;
-use crate::wire::RaftMessage;
+use crate::wire::{RaftMessage, Timeout};
 use crate::{Term, Time};
 
 #[test]
@@ -38,9 +38,9 @@ fn a_lease_outlasts_other_messages_from_the_followers() {
 #[test]
 fn a_joint_crews_lease_needs_an_answer_from_each_half() {
     let (mut lease, joint) = (Lease::default(), joint_crew(at(1, 1)));
-    lease.echoed(ms(30), member(3), ms(20));
+    lease.echoed(ms(30), member(3), ms(20), Timeout::default());
     assert_eq!(lease.expiry(member(0), &joint), Time::ZERO);
-    lease.echoed(ms(30), member(2), ms(10));
+    lease.echoed(ms(30), member(2), ms(10), Timeout::default());
     assert_eq!(lease.expiry(member(0), &joint), ms(360));
 }
 
@@ -48,8 +48,8 @@ fn a_joint_crews_lease_needs_an_answer_from_each_half() {
 fn an_echo_is_forgotten_with_its_sender_or_its_term() {
     let (me, before, after) = (member(0), crew(at(1, 1), &[0, 1, 2]), crew(at(1, 2), &[0, 1, 3]));
     let mut lease = Lease::default();
-    lease.echoed(ms(30), member(1), ms(10));
-    lease.echoed(ms(30), member(2), ms(20));
+    lease.echoed(ms(30), member(1), ms(10), Timeout::default());
+    lease.echoed(ms(30), member(2), ms(20), Timeout::default());
     lease.keep_only(&after);
     assert_eq!(lease.expiry(me, &before), ms(360));
     lease.began_leading();
@@ -91,4 +91,37 @@ fn a_follower_echoes_only_the_stamps_of_appends_and_heartbeats() {
     group.tell(0, 1, RaftMessage { stamp: Some(ms(9000)), ..message(MsgHeartbeatResponse, 1) });
     assert_eq!(group.of(1).lease.echo(Term(1)), Some(ms(1000)));
     assert_eq!(group.of(1).lease.promise_left(ms(2000)), Duration::ZERO);
+}
+
+#[test]
+fn a_short_promise_does_not_cut_a_long_one_short_and_a_vote_carries_the_voters_wait() {
+    let (mut lease, span) = (Lease::default(), Duration::from_millis);
+    lease.heard_leader(ms(0), Term(1), ms(0), Timeout::default());
+    lease.heard_leader(ms(10), Term(2), ms(10), Timeout(40));
+    assert_eq!(lease.promise_left(ms(100)), span(275));
+    lease.release_promise();
+    lease.must_wait(ms(100), span(200));
+    assert_eq!(lease.promise_left(ms(100)), span(200));
+}
+
+#[test]
+fn a_lease_has_the_length_that_the_follower_promised_whatever_the_leader_asks_for_now() {
+    for (timeout, promised, lease) in [(Timeout(53), 75, Some(ms(2070))), (Timeout::NONE, 0, None)] {
+        let mut group = Group::led();
+        group.now = 2000;
+        group.heartbeat(0);
+        let heartbeat = group.take(0, 1).remove(0);
+        group.tell(0, 1, RaftMessage { timeout, ..heartbeat });
+        group.deliver(1, 0);
+        assert_eq!(group.of(1).lease.promise_left(ms(2000)), Duration::from_millis(promised));
+        assert_eq!(group.lease(0, 2000), lease);
+    }
+}
+
+#[test]
+fn a_winner_waits_for_all_of_the_longest_promise_that_a_voter_can_make() {
+    let (mut voter, mut winner) = (Lease::default(), Lease::default());
+    voter.heard_leader(ms(0), Term(1), ms(0), Timeout(u16::MAX));
+    winner.must_wait(ms(0), voter.promise_left(ms(0)));
+    assert_eq!([Time::ZERO + voter.promise_left(ms(0)), winner.wait_until()], [ms(975); 2]);
 }

@@ -63,6 +63,9 @@ impl Pipeline {
         is_overloaded: bool,
     ) {
         let lease = member.consensus.lease(ctx);
+        if member.consensus.awaits_renewal(ctx.now) {
+            return;
+        }
         let (Some((consensus, ledger, local_clients)), Some(lease)) =
             (member.serving_state(inherited), lease)
         else {

@@ -59,7 +59,7 @@ impl Message {
 
 impl Unnoted {
     /// Sends or holds what has just been shown to clients, and sends what has now been noted. Without a lease, all of
-    /// that is lost. `on_held` is told of each message that leaves after a wait, and when that began.
+    /// that is lost, unless the lease is about to be renewed. `on_held` is told of each message that leaves after a wait, and when that began.
     pub fn send_messages(
         &mut self,
         ctx: &mut Context,
@@ -70,6 +70,9 @@ impl Unnoted {
     ) {
         let (now, shown, clients) = (ctx.now, std::mem::take(&mut ctx.shown), member.local_clients());
         let Some(lease) = lease else {
+            if member.consensus.awaits_renewal(now) {
+                return;
+            }
             self.sent_ahead.noted.clear();
             return self.messages.clear();
         };
