@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::consensus::Consensus;
 use crate::timing::LONGEST_TIMEOUT;
 use crate::wire::Timeout;
 use crate::{Crew, MemberId, Term, Time};
@@ -23,12 +22,6 @@ pub(super) struct Lease {
     echoed: BTreeMap<MemberId, (Time, Time)>,
     /// An earlier leader may emit until then.
     wait_until: Time,
-}
-
-impl Consensus {
-    pub fn are_earlier_leases_over(&self, now: Time) -> bool {
-        now >= self.lease.wait_until
-    }
 }
 
 impl Lease {

@@ -131,7 +131,7 @@ fn nothing_is_acknowledged_until_a_second_disk_has_it() {
 /// The source still holds a valid lease when it fences. Only the fence itself stops it.
 #[test]
 fn the_old_source_is_silent_from_the_fence_on() {
-    let mut stage = Stage::serving();
+    let mut stage = Stage::serving_with_long_timeouts();
     stage.intercept(|_, _, body| if is_fence(body) { Fate::Hold } else { Fate::Deliver });
     stage.wanted_source = Some(1);
     stage.run_until("host 0 has fenced", fenced);

@@ -63,14 +63,14 @@ fn has_fenced(stage: &Stage, host: usize) -> bool {
 /// The winner has promised nothing itself. Only the vote tells it of the old source's lease.
 #[test]
 fn a_winner_waits_out_the_promise_that_came_with_a_vote() {
-    let mut stage = with_host_1_elected_during_host_0s_lease(Stage::serving());
+    let mut stage = with_host_1_elected_during_host_0s_lease(Stage::serving_with_long_timeouts());
     expect_to_emit_in_turn(&mut stage, 0, 1);
 }
 
 /// The winner hands over before its wait is up. A fence ends only its sender's lease.
 #[test]
 fn a_fence_passes_on_its_senders_wait_for_an_earlier_lease() {
-    let mut stage = with_host_1_elected_during_host_0s_lease(Stage::serving());
+    let mut stage = with_host_1_elected_during_host_0s_lease(Stage::serving_with_long_timeouts());
     stage.operate(1, Request::Move { session: stage.spec.id(), to: Some(HostId(2)) });
     stage.run_until("host 1 has fenced", |stage| has_fenced(stage, 1));
     expect_to_emit_in_turn(&mut stage, 0, 2);
@@ -79,7 +79,7 @@ fn a_fence_passes_on_its_senders_wait_for_an_earlier_lease() {
 /// A new member has promised nothing to anyone, so its vote could let a third leader skip the wait.
 #[test]
 fn a_winner_does_not_change_the_crew_while_an_earlier_lease_may_run() {
-    let mut stage = Stage::serving();
+    let mut stage = Stage::serving_with_long_timeouts();
     (stage.wanted, stage.hosts[3].transfers_stalled) = (vec![0, 1, 3], true);
     stage.run_until("host 3 is a learner", |stage| stage.status(3).is_some());
     stage.wanted = vec![0, 1, 2];
@@ -95,7 +95,7 @@ fn a_winner_does_not_change_the_crew_while_an_earlier_lease_may_run() {
 /// The successor's first lease rests on the fence alone, and its sender is at once asked for a vote.
 #[test]
 fn a_source_that_has_fenced_holds_up_any_leader_after_its_successor() {
-    let mut stage = with_host_1_a_term_ahead(Stage::serving());
+    let mut stage = with_host_1_a_term_ahead(Stage::serving_with_long_timeouts());
     stage.wanted_source = Some(2);
     stage.run_until("host 0 has fenced", |stage| has_fenced(stage, 0));
     stage.wanted_source = None;
@@ -122,7 +122,7 @@ fn a_fence_gives_a_lease_that_runs_from_before_it_was_sent() {
 /// The swap of the third voter at a far fence is a change of crew too.
 #[test]
 fn a_winner_does_not_swap_a_voter_at_a_fence_while_an_earlier_lease_may_run() {
-    let mut stage = Stage::serving();
+    let mut stage = Stage::serving_with_long_timeouts();
     stage.upcoming = vec![4];
     stage.run(2000);
     let mut stage = with_host_1_elected_during_host_0s_lease(stage);
