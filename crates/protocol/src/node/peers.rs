@@ -81,6 +81,7 @@ impl Node {
             PeerBody::ToStation(station, request) => {
                 self.relay_to_station(now, sender, station, ToStation { session, request: *request })
             }
+            PeerBody::StationPong(station) => self.on_pong(now, session, station),
             PeerBody::FromStation(station, report) => {
                 self.on_record(now, session, station, *report, Some(sender))
             }

@@ -32,6 +32,10 @@ impl Node {
     pub(super) fn on_station(&mut self, now: Time, from: StationId, message: FromStation) {
         let (session, report) = match message {
             FromStation::Record { session, report } => (session, *report),
+            FromStation::Pong(session) => {
+                self.tell_askers(now, session, from, || PeerBody::StationPong(from));
+                return self.on_pong(now, session, from);
+            }
             FromStation::Poll(poll) => return self.on_poll(now, from, *poll),
             FromStation::ForStation(number, message) => {
                 let request = HostRequest::FromStation(from.number, message);
@@ -39,15 +43,25 @@ impl Node {
                 return self.host.act(Action::SendToStation { to: StationId { number, ..from }, message });
             }
         };
-        let askers = self.relayed.0.range((session, from, HostId(0))..=(session, from, HostId(u32::MAX)));
-        for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {
-            self.host.at(now, session).send(asker, PeerBody::FromStation(from, Box::new(report.clone())));
-        }
+        self.tell_askers(now, session, from, || PeerBody::FromStation(from, Box::new(report.clone())));
         if let Some(successor) = self.replicas.get(&session).and_then(|it| it.successor_awaiting_answers(now))
         {
             self.host.at(now, session).send(successor, PeerBody::FromStation(from, Box::new(report.clone())));
         }
         self.on_record(now, session, from, report, None);
+    }
+
+    fn tell_askers(&mut self, now: Time, session: SessionId, from: StationId, answer: impl Fn() -> PeerBody) {
+        let askers = self.relayed.0.range((session, from, HostId(0))..=(session, from, HostId(u32::MAX)));
+        for (&(.., asker), _) in askers.filter(|(_, asked_at)| now.since(**asked_at) < RELAY_LIFE) {
+            self.host.at(now, session).send(asker, answer());
+        }
+    }
+
+    pub(super) fn on_pong(&mut self, now: Time, session: SessionId, from: StationId) {
+        if let Some(Replica { source: Some(source), .. }) = self.replicas.get_mut(&session) {
+            source.on_pong(now, from);
+        }
     }
 
     /// `None` unless this host has the session's log.

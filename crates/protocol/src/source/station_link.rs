@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::station_pings::Pings;
 use crate::context::Context;
 use crate::wire::{HostRequest, PeerBody, StartId, StationReport, ToStation};
 use crate::{Action, HostId, Rank, Seq, StationId, StationRecord, Time};
@@ -34,6 +35,7 @@ pub(super) struct StationLink {
     pub is_late: bool,
     /// A commit that another station has noted and this one has not, and since when.
     pub lacks: Option<(Rank, Time)>,
+    pub pings: Pings,
     /// When it was last sent anything.
     pub asked_at: Option<Time>,
     pub answered_at: Option<Time>,
@@ -65,6 +67,7 @@ impl StationLink {
             noted_rejection: Seq(0),
             is_late: false,
             lacks: None,
+            pings: Pings::default(),
             asked_at: None,
             answered_at: None,
             needs_refill_since: None,
@@ -89,6 +92,18 @@ impl StationLink {
         self.asked_at = Some(ctx.now);
     }
 
+    /// For a station that has held the session up `since` another answered.
+    pub fn ping_if_due(&mut self, ctx: &mut Context, since: Time, in_range: &[HostId]) {
+        let others_took = since.since(self.unanswered_since.unwrap_or(since));
+        let Some(earlier) = self.pings.take_due(ctx, since, others_took) else { return };
+        let (to, request) = (self.id, HostRequest::Ping);
+        let other_way = (earlier > 0 && !in_range.is_empty()).then(|| in_range[earlier % in_range.len()]);
+        for relay in self.relay.into_iter().chain(other_way.filter(|&it| self.relay != Some(it))) {
+            ctx.send(relay, PeerBody::ToStation(to, Box::new(request.clone())));
+        }
+        ctx.act(Action::SendToStation { to, message: ToStation { session: ctx.session, request } });
+    }
+
     pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
         let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } = report;
         if start != self.start {
@@ -98,6 +113,7 @@ impl StationLink {
         (self.is_on_first_disk, self.is_in_doubt) = (is_on_first_disk, is_in_doubt);
         (self.start, self.refuses_refills, self.check) = (start, refuses_refills, check.or(self.check));
         self.answered_at = Some(now);
+        self.pings.on_heard(now);
         self.needs_refill_since =
             (is_in_doubt || !record.is_whole()).then(|| self.needs_refill_since.unwrap_or(now));
         self.highest_mark = self.highest_mark.max(record.mark);

@@ -188,6 +188,10 @@ impl<P: Clone> Station<P> {
         let may_act = match request {
             HostRequest::Holdings(holdings) => return self.on_holdings(now, *holdings),
             HostRequest::FromStation(other, message) => return self.on_catch_up(now, from, other, *message),
+            HostRequest::Ping => {
+                let message = FromStation::Pong(session);
+                return self.answers.push((None, StationAction::Send { to: from, message }));
+            }
             HostRequest::Refill(ref refill) if refill.start != self.start => return,
             HostRequest::Refill(_) if !self.is_initialized() && !self.is_whole(&session) => {
                 return;

@@ -42,6 +42,8 @@ pub enum HostRequest {
     Refill(Box<Refill>),
     /// From the site's station with this number. It is about no one session.
     FromStation(u32, Box<PeerStationMessage>),
+    /// Answered at once with a [`FromStation::Pong`], so that a slow disk is not taken for a dead station.
+    Ping,
 }
 
 /// A note from a source that has its lease, and has seen that the record needs it. So it covers all that was shown before.
@@ -91,6 +93,7 @@ pub enum FromStation {
     Poll(Box<Poll>),
     /// The host is to pass it on to the site's station with this number.
     ForStation(u32, Box<PeerStationMessage>),
+    Pong(SessionId),
 }
 
 /// A station's answer to a host. All of the record is synced.

@@ -188,3 +188,62 @@ fn a_source_whose_messages_come_back_at_any_point_of_an_election_costs_no_second
         assert!(stage.worst_wait < 130, "{} ms, after {milliseconds} ms of silence", stage.worst_wait);
     }
 }
+
+#[test]
+fn a_station_that_dies_costs_no_more_than_a_source_does() {
+    for (station, phase) in [(0, 0), (1, 0), (0, 7), (1, 13)] {
+        let mut stage = steady();
+        stage.run(phase);
+        stage.kill_station(station);
+        stage.run(600);
+        stage.expect_service();
+        assert!(stage.worst_wait <= 100, "an input waited for {} ms", stage.worst_wait);
+    }
+}
+
+#[test]
+fn an_elected_source_does_not_wait_for_a_station_that_was_known_to_be_dead() {
+    let [both, one] = [false, true].map(|is_dead| {
+        let mut stage = steady();
+        is_dead.then(|| stage.kill_station(1));
+        stage.run(500);
+        stage.worst_wait = 0;
+        stage.kill(0);
+        expect_service_within(&mut stage, 120);
+        stage.worst_wait
+    });
+    assert!(one <= both, "{one} ms with one station, and {both} with both");
+}
+
+/// R901: while both stations answer, nothing rests on one station's disk alone.
+#[test]
+fn a_station_that_answers_pings_is_waited_for_through_a_slow_sync() {
+    for cut_off_from in [vec![], vec![0]] {
+        let mut stage = steady();
+        stage.stations[1].cut_off_from = cut_off_from;
+        stage.run(1000);
+        stage.worst_wait = 0;
+        stage.stations[1].process.sync_time = std::time::Duration::from_millis(170);
+        stage.run(5);
+        stage.stations[1].process.sync_time = std::time::Duration::ZERO;
+        stage.run(600);
+        assert!(stage.worst_wait > 170, "no input waited for more than {} ms", stage.worst_wait);
+    }
+}
+
+#[test]
+fn messages_that_wait_for_a_note_outlast_a_lapse_of_the_lease() {
+    let mut stage = steady();
+    stage.client_idle = true;
+    stage.run(20);
+    stage.stations.iter_mut().for_each(|it| it.frozen = true);
+    stage.offer();
+    stage.run(20);
+    stall(&mut stage, &[1, 2], 110);
+    stage.worst_wait = 0;
+    stage.run(12);
+    stage.stations.iter_mut().for_each(|it| it.frozen = false);
+    stage.run(300);
+    assert_eq!(elections(&stage), 0);
+    assert!((130..=155).contains(&stage.worst_wait), "the input waited for {} ms", stage.worst_wait);
+}

@@ -150,7 +150,7 @@ impl World {
 
     /// A process with a token that nobody has used.
     pub(crate) fn newcomer(&mut self, session: usize, client_kind: ClientKind) -> Terminal {
-        let (index, clock) = (self.terminals.len(), Clock::draw(&mut self.rng));
+        let (index, clock) = (self.terminals.len(), Clock::draw(&mut self.rng, self.plan.seed));
         let id = ClientId(100 + index as u32);
         Terminal::new((index, session, id), client_kind, &self.plan, clock, self.agenda.now())
     }

@@ -177,6 +177,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
     let session = spec.id();
     alone.node.operate(ms(0), Request::Found(spec));
     let directive = Directive {
+        late_stations: Vec::new(),
         is_repair: false,
         prefers_stored: false,
         sets_soon: false,

@@ -5,9 +5,11 @@
 use std::time::Duration;
 
 use super::{StationLink, Stations};
-use crate::Time;
+use crate::context::Context;
+use crate::{Rank, Seq, StationId, Time};
 
 /// A station is late once it has lacked for this long what another has noted. It has then been asked four times.
+/// One that answers no [ping](crate::source::station_pings) either is late sooner.
 const LATE_AFTER: Duration = Duration::from_millis(200);
 
 /// How far something has been noted, how far that is waited for, and how far every station has been asked.
@@ -29,9 +31,9 @@ impl<T: Ord + Copy> Noting<T> {
         self.wanted > self.noted.max(self.sent)
     }
 
-    /// What a station must have noted by now.
-    fn overdue(&self, now: Time) -> Option<T> {
-        self.partly_noted.filter(|&(_, since)| now >= since + LATE_AFTER).map(|(it, _)| it)
+    /// Since when a station that has got this far has been holding up something that another has noted.
+    fn held_up_since(&self, noted: T) -> Option<Time> {
+        self.partly_noted.filter(|&(it, _)| noted < it).map(|(_, since)| since)
     }
 
     /// Takes how far each station that is waited for has got.
@@ -43,13 +45,33 @@ impl<T: Ord + Copy> Noting<T> {
     }
 }
 
+fn held_up_since(
+    link: &StationLink,
+    ranks: &Noting<Option<Rank>>,
+    effects: &Noting<Seq>,
+    rejections: &Noting<Seq>,
+) -> Option<Time> {
+    let counts = [effects.held_up_since(link.noted_effects), rejections.held_up_since(link.noted_rejection)];
+    counts.into_iter().flatten().chain(ranks.held_up_since(link.noted)).min()
+}
+
 impl Stations {
+    pub(super) fn ping_those_awaited(&mut self, ctx: &mut Context) {
+        for link in self.links.values_mut().filter(|it| !it.is_late) {
+            if let Some(since) = held_up_since(link, &self.ranks, &self.effects, &self.rejections) {
+                link.ping_if_due(ctx, since, &self.in_range);
+            }
+        }
+    }
+
+    pub fn on_pong(&mut self, now: Time, from: StationId) {
+        self.links.values_mut().filter(|it| it.id == from).for_each(|it| it.pings.on_heard(now));
+    }
+
     pub(super) fn count_notes(&mut self, now: Time) {
         if self.is_refused() {
             return;
         }
-        let (rank, effect) = (self.ranks.overdue(now), self.effects.overdue(now));
-        let rejection = self.rejections.overdue(now);
         let on_time = self
             .links
             .values()
@@ -63,9 +85,8 @@ impl Stations {
             if made_up.is_some_and(|(_, since)| now < since + LATE_AFTER) || is_ahead {
                 link.is_late = false;
             }
-            link.is_late |= Some(link.noted) < rank
-                || Some(link.noted_effects) < effect
-                || Some(link.noted_rejection) < rejection;
+            let since = held_up_since(link, &self.ranks, &self.effects, &self.rejections);
+            link.is_late |= since.is_some_and(|since| now >= since + LATE_AFTER || link.pings.is_silent(now));
         }
         let most = self.links.values().filter_map(|it| it.noted).max();
         let is_awaited = |it: &&StationLink| self.relied_on.contains(&it.id.number) && !it.is_late;
@@ -96,7 +117,7 @@ impl Stations {
         self.links.values().filter(|it| it.is_late).map(|it| it.id.number).collect()
     }
 
-    /// Otherwise every handover would wait for a station that is down.
+    /// Otherwise every handover and election would wait for a station that is down.
     pub fn inherit_late(&mut self, numbers: Vec<u32>) {
         for number in numbers {
             self.links.entry(number).and_modify(|it| it.is_late |= it.noted.is_none());
