@@ -31,12 +31,13 @@ fn expect_service_within(stage: &mut Stage, milliseconds: u64) {
 }
 
 #[test]
-fn no_input_waits_for_over_100_ms_when_a_source_dies() {
+fn no_input_waits_90_ms_longer_than_usual_when_a_source_dies() {
     for phase in (0..25).step_by(4) {
         let mut stage = steady();
         stage.run(phase);
+        let usual = stage.worst_wait;
         stage.kill(0);
-        expect_service_within(&mut stage, 100);
+        expect_service_within(&mut stage, usual + 89);
     }
 }
 
@@ -223,9 +224,9 @@ fn a_station_that_answers_pings_is_waited_for_through_a_slow_sync() {
         stage.stations[1].cut_off_from = cut_off_from;
         stage.run(1000);
         stage.worst_wait = 0;
-        stage.stations[1].process.sync_time = std::time::Duration::from_millis(170);
-        stage.run(5);
-        stage.stations[1].process.sync_time = std::time::Duration::ZERO;
+        stage.stations[1].process.is_disk_stalled = true;
+        stage.run(170);
+        stage.stations[1].process.is_disk_stalled = false;
         stage.run(600);
         assert!(stage.worst_wait > 170, "no input waited for more than {} ms", stage.worst_wait);
     }
