@@ -68,7 +68,7 @@ impl Stations {
         self.links.values_mut().filter(|it| it.id == from).for_each(|it| it.pings.on_heard(now));
     }
 
-    pub(super) fn count_notes(&mut self, now: Time) {
+    pub fn count_notes(&mut self, now: Time) {
         if self.is_refused() {
             return;
         }
