@@ -58,7 +58,7 @@ impl Node {
     }
 
     pub(super) fn on_pong(&mut self, now: Time, session: SessionId, from: StationId) {
-        if let Some(Replica { source: Some(source), .. }) = self.replicas.get_mut(&session) {
+        if let Some(source) = self.replicas.get_mut(&session).and_then(|it| it.source.as_mut()) {
             source.on_pong(now, from);
         }
     }

@@ -101,10 +101,8 @@ fn a_source_that_has_set_gives_a_vote_to_the_only_hot_host_in_range() {
     stage.expect_service();
 }
 
-/// Known issue T5: only a learner is in range. An election, a swap of voters and a fence, each over a hop of 110 ms, take
-/// longer than the client waits. At 80 ms they leave it 90 ms. Simulator seed 41053539.
+/// T5: only a learner is in range. An election, a swap of voters and a fence each take hops of 110 ms. Simulator seed 41053539.
 #[test]
-#[should_panic(expected = "one fault got the client refused")]
 fn a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time() {
     let mut stage = far_crew([0, 1, 3]);
     stage.crossing = Some(Crossing { voter: Some(HostId(4)), via_site: false });

@@ -63,7 +63,7 @@ fn the_other_stations_loss_costs_time_only_until_it_is_late() {
     let (mut stage, pid) = at_a_station();
     let usual = latency(&mut stage, pid);
     stage.kill_station(1);
-    assert!(latency(&mut stage, pid) > 200);
+    assert!((usual + 48..usual + 80).contains(&latency(&mut stage, pid)), "it is given four pings");
     stage.run(3000);
     assert!((0..30).map(|_| latency(&mut stage, pid)).any(|it| it <= usual));
 }

@@ -33,14 +33,14 @@ impl Replica {
 
     pub fn step(&mut self, ctx: &mut Context) -> Option<super::Exit> {
         if self.wake > ctx.now {
-            let is_steady = self.steady.is_some() && self.steady == self.steady();
+            let is_steady = self.steady.is_some() && self.steady == self.steady(ctx.now);
             self.wake =
                 self.wake.min(is_steady.then(|| self.next_work(ctx.now)).flatten().unwrap_or(ctx.now));
         }
         let mut exit = None;
         if self.wake <= ctx.now {
             exit = self.poll(ctx);
-            (self.wake, self.steady) = (std::mem::replace(&mut ctx.wake, Time::NEVER), self.steady());
+            (self.wake, self.steady) = (std::mem::replace(&mut ctx.wake, Time::NEVER), self.steady(ctx.now));
         } else if let Some(source) = &mut self.source {
             source.send_noted(ctx, &self.member);
         }
@@ -51,11 +51,11 @@ impl Replica {
         exit
     }
 
-    fn steady(&self) -> Option<Steady> {
+    fn steady(&self, now: Time) -> Option<Steady> {
         let consensus = &self.member.consensus;
         let (term, committed) = (consensus.term(), consensus.committed());
         let has_usual_duty = match &self.source {
-            Some(source) => source.is_steady() && committed <= consensus.rebuildable(),
+            Some(source) => source.is_steady() && consensus.has_lease(now) && committed <= consensus.rebuildable(),
             None => self.recovery.is_none() && !self.is_near_successor(),
         };
         // Within one term, a log only grows.

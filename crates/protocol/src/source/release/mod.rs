@@ -57,6 +57,7 @@ impl Source {
     pub fn send_noted(&mut self, ctx: &mut Context, member: &Member) {
         if !self.unnoted.is_empty() {
             self.stations.count_notes(ctx.now);
+            self.stations.ping_those_awaited(ctx);
             self.send_messages(ctx, member, self.placement.is_in_range(ctx.host.id, ctx.now));
         }
     }

@@ -56,7 +56,7 @@ fn held_up_since(
 }
 
 impl Stations {
-    pub(super) fn ping_those_awaited(&mut self, ctx: &mut Context) {
+    pub fn ping_those_awaited(&mut self, ctx: &mut Context) {
         for link in self.links.values_mut().filter(|it| !it.is_late) {
             if let Some(since) = held_up_since(link, &self.ranks, &self.effects, &self.rejections) {
                 link.ping_if_due(ctx, since, &self.in_range);
