@@ -55,7 +55,9 @@ impl Replica {
         let consensus = &self.member.consensus;
         let (term, committed) = (consensus.term(), consensus.committed());
         let has_usual_duty = match &self.source {
-            Some(source) => source.is_steady() && consensus.has_lease(now) && committed <= consensus.rebuildable(),
+            Some(source) => {
+                source.is_steady() && consensus.has_lease(now) && committed <= consensus.rebuildable()
+            }
             None => self.recovery.is_none() && !self.is_near_successor(),
         };
         // Within one term, a log only grows.
