@@ -109,6 +109,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             row.host.in_cell(row.cell)
         );
     }
+    let stale_elements = sky.stale_elements(SystemTime::now());
+    text.extend(stale_elements.iter().map(|warning| format!("\n{warning}")));
+    text += &describe::waiting(&open, &unheld);
+    text = format!("{}\n{}", text.trim_end(), versions.summary());
+    text.truncate(text.trim_end().len());
     let protocol = operator.cluster().file.protocol;
     let of_hosts = builds.iter().map(|(host, &build)| (host.to_string(), build));
     text += &builds::summary(protocol, of_hosts.chain(stations.builds()));
@@ -124,10 +129,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
             "\nThese sessions follow once all of their hosts and stations have heard of that version: {names}"
         );
     }
-    let stale_elements = sky.stale_elements(SystemTime::now());
-    text.extend(stale_elements.iter().map(|warning| format!("\n{warning}")));
-    text += &describe::waiting(&open, &unheld);
-    text = format!("{}\n{}", text.trim_end(), versions.summary());
 
     let sourceless = open.iter().filter(|session| session.source().is_none());
     let without_source: Vec<_> = sourceless.map(|session| session.id().to_string()).collect();
