@@ -113,6 +113,11 @@ impl World {
     /// Runs until the cluster has recovered from its last fault, or a check fails. Then it makes the plan's second
     /// run, if it has one.
     pub fn finish(mut self) -> Report {
+        #[cfg(feature = "next-version")]
+        if self.plan.is_mixed && statite_protocol::ProtocolVersion::newest().is_first() {
+            use statite_protocol::next_version::{SEVEN, as_build};
+            return as_build(SEVEN, || self.finish());
+        }
         let violation = self.run_while(|world| !matches!(world.stage, Stage::Done)).err();
         if violation.is_some() {
             self.trace_statuses();
@@ -200,7 +205,8 @@ impl World {
             }
             for client in 0..self.plan.clients {
                 let latest = if client == 0 { ms(10) } else { self.plan.span / 2 };
-                let (joins, clock) = (self.rng.span(Duration::ZERO, latest), Clock::draw(&mut self.rng));
+                let (joins, clock) =
+                    (self.rng.span(Duration::ZERO, latest), Clock::draw(&mut self.rng, self.plan.seed));
                 let names = (self.terminals.len(), number, ClientId(client));
                 self.start_terminal(Terminal::new(names, ClientKind::Regular, &self.plan, clock, joins));
             }

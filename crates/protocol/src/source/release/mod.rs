@@ -57,6 +57,7 @@ impl Source {
     pub fn send_noted(&mut self, ctx: &mut Context, member: &Member) {
         if !self.unnoted.is_empty() {
             self.stations.count_notes(ctx.now);
+            self.stations.ping_those_awaited(ctx);
             self.send_messages(ctx, member, self.placement.is_in_range(ctx.host.id, ctx.now));
         }
     }
@@ -81,6 +82,9 @@ impl Pipeline {
         is_overloaded: bool,
     ) {
         let lease = member.consensus.lease(ctx);
+        if member.consensus.awaits_renewal(ctx.now) {
+            return;
+        }
         let (Some((consensus, ledger, local_clients)), Some(lease)) =
             (member.serving_state(inherited), lease)
         else {
