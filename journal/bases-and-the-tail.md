@@ -34,7 +34,7 @@ A small program woke seven threads every millisecond on four cores, beside one t
 | **Time every first touch, and change to small pages after one of over 1 ms** | Chosen (`sys/src/fresh_pages.rs`). One slow fault for each base remains. An app that was loaded so runs in small pages until it next moves |
 | `MADV_POPULATE_WRITE` | It saved up to a quarter, but holds the address space's lock, which a plain fault does not |
 | Let the kernel merge the small pages later | It would stop the app for a slow huge page each time |
-| Keep used regions for the next base, as [`b38d524f`](unreleased/cheaper-bases.md) did | Not brought back. A rising host has none, and each must be held for seconds |
+| Keep used regions for the next base, as [`b38d524f`](cheaper-bases.md) did | Not brought back then, though it has been since. A rising host has none, and each must be held for seconds |
 
 Freeing small pages is slow, and the socket's thread freed kept cuts, as a copy's own thread freed abandoned ones. So every large region is now freed by a thread of its own.
 Waking the packer for every eighth piece came back from `b38d524f`, where it saved 0.05 s a base.

@@ -34,7 +34,7 @@ Each run is `farm.toml` for 14 s with `sky.speedup=10` and states of 8 MiB, whic
 
 So the second change probably gives most of the gain. One run without it was disturbed, and paused for 10.3 ms.
 
-The first two may be worth taking up again, the more so since [a notice can wait milliseconds](the-apps-half.md#the-slowest-inputs). They passed the protocol's stories, but were never put through the simulator's seeds to the end, or the fault cases.
+The first two may be worth taking up again, the more so since [a notice can wait milliseconds](../the-apps-half.md#the-slowest-inputs). They passed the protocol's stories, but were never put through the simulator's seeds to the end, or the fault cases.
 Two of the host's tests timed out with them on an overloaded machine, and passed by themselves.
 
 The third was also tried by itself, in three pairs of 22 s on another machine. Pause p50 was 6.8, 6.3 and 5.8 ms without it, and 6.2, 6.9 and 6.0 with. At p95 it was 9.8, 9.1 and 8.3, against 8.1, 8.2 and 8.9.

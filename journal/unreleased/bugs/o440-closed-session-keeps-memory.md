@@ -6,7 +6,7 @@ Fixed. **O440: a closed session's memory could be held for longer than 25 s.** N
 `sessions_open_grow_fall_quiet_and_close_over_imperfect_links` failed in one of three runs of CI. Hosts held 765 MiB, where 306 are allowed.
 
 ## Cause
-A closed session's copies can stay for 20 s. [Memory that is kept for the next base](../cheaper-bases.md) then stayed for 8 s more. In six repeats it went 18 to 26 s after the close.
+A closed session's copies can stay for 20 s. [Memory that is kept for the next base](../../cheaper-bases.md) then stayed for 8 s more. In six repeats it went 18 to 26 s after the close.
 
 ## Fix
 It is kept for 3 s.

@@ -25,7 +25,7 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 6. A new source keeps the learner whose base has crossed as its successor, so that learner is the replacement ([T6](t6-refused-for-good.md)).
 7. A link whose relay is down is used without it, by a donor whose own route to the link's far end or to the receiver crosses it. Relays are asked whether they are up once a link has delivered nothing for 0.7 s.
    A first attempt went by late pieces alone. Draws without a lost host then did worse, probably because a link that was only slow got a second sender.
-8. A base whose donor is lost is [resumed from another](../cheaper-bases.md#resuming-a-base), by the pages that differ.
+8. A base whose donor is lost is [resumed from another](../../cheaper-bases.md#resuming-a-base), by the pages that differ.
 
 After the first four, draw 186 had no refusal with eight seeds, though some had late successors. With its links 15% thinner, seeds 1 to 4 had 6, 3, 11 and 2 refusals, two of them for good. They had 0, 0, 4 and 2 with the last two fixes, and none for good. Since T14's fix, seed 1 has 3.
 Its load of 0.84 counts the link of the host that was lost. Bases could not use that, and the other two links have two thirds of the room.

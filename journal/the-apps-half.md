@@ -1,14 +1,14 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Half of the farm's cost is the app's own code
 
 Under Cranelift, a NaN is now made canonical only where its bits can show, and small loops are unrolled so that the time limit is checked less often. Every result is the same, bit for bit, so old logs replay as before.
 
-**That saves about an eighth of the farm's cost. Its target is still missed, and `cost.toml`, which has no compute, gains nothing.**
+**That saves about an eighth of the farm's cost.** A long sum is also [added up as it goes](#adding-up-as-it-goes), which takes another fifth off the reference app's turn. `cost.toml` has no compute, and gains nothing.
+
+The first two were built for `b38d524f`, which [was never released](unreleased/README.md), and came back unchanged. All sections but the last are from then.
 
 ## The problem
 
-[The last round](whole-ticks.md) left the farm at 95 to 100 µs an input, and `cost.toml` at 50. Nobody had looked at the difference.
+[The last round](unreleased/whole-ticks.md) left the farm at 95 to 100 µs an input, and `cost.toml` at 50. Nobody had looked at the difference.
 This is a profile of the farm's 18 northern sessions at `1e88d525`, over 12 s in which few bases moved, on 12 cores of a shared machine.
 
 | µs an input | |
@@ -73,7 +73,7 @@ Each is one run on a quiet machine, with both rewrites. Machines differ by about
 | `lossy.toml`, 40 s, seed 71060 | Every input was served, with no refusal. 37 handovers paused for 18.3 ms at p95, beside a control of 16.1. It failed only for being too short |
 | `farm.toml`, 12 s, seed 71062, without and with WebSockets | A median of 3.11 and 3.24 ms above the floor. At p99, 4.6 and **10.8** |
 
-The last four had [three changes to the fence](what-a-pause-is-made-of.md), which have since been removed.
+The last four had [three changes to the fence](unreleased/what-a-pause-is-made-of.md), which have since been removed.
 
 ## The slowest inputs
 
@@ -108,3 +108,34 @@ Shards would add sleeps, and buffers that are read in place could save at most t
 - Unroll under Winch too, if something else can check the rewrite.
 - Profile-guided optimisation, which suits cold code. It needs a profile that is made again for each release.
 - A longer tick where a site has many sessions. It is the one change known to save much, and it adds to the median.
+
+## Adding up as it goes
+
+Once both rewrites were back, the app's code had 21,100 samples where it had had 29,600. That was four sessions of `farm.toml` on four cores of a busy machine, once each.
+
+**The loop was still far from its limit, and I had called it the roofline without reading it.** Cranelift leaves each load where the module has it, and puts arithmetic off until its result is stored or tested.
+So the filter's 14 loads came first, went to the stack and came back. Unrolling made that worse: the sums of all four copies were put off to the loop's end. A step had about 85 instructions, of which 28 only moved values to the stack and back.
+
+| Option | Verdict |
+|---|---|
+| Turn Cranelift's optimiser off, so that the module's order stands | Not built. Every access would load the memory's address again |
+| Store every variable that a loop carries, after each copy of its body | Not built. One body's 14 loads are already too many, and it would add stores to loops that need none |
+| **Count the loads that each value waits for, and store a sum that has eight** | `membrane/src/load/sums.rs`. The store goes to a global that nothing else reads, so results are the same |
+| Both earlier rewrites under Winch too | No gain. Its best turn took 10.0 µs with them, and 9.2 without |
+| Let the module define its memory, which spares Winch a load for each access | Not built. The estimate is 1 µs an input on the farm, and nothing for a host that uses Cranelift |
+
+Times are in µs, and are the best of five alternating runs on a busy machine, where one build's best varied by about 5%. The first nine are Rust libraries and loops, built with SIMD. All rows have the NaNs' rewrite.
+
+| | CRC-32 | SHA-256 | XXH3 | Convolution | JPEG | H.264 | Blur | Dot product | Sort | The reference turn |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Not unrolled | 176 | 1,071 | 25 | 2,064 | 1,429 | 20,015 | 132 | 512 | 848 | 6.7 |
+| Unrolled | 172 | 1,032 | 24 | 1,932 | 1,322 | 18,657 | 122 | 294 | 915 | 5.7 |
+| And a store at 6 loads | 168 | 1,056 | 19 | 1,833 | 1,316 | 20,187 | 129 | 305 | 795 | 4.3 |
+| **At 8** | 160 | 1,040 | 19 | 1,906 | 1,353 | 18,757 | 127 | 306 | 759 | 4.0 |
+| At 10 | 164 | 1,112 | 21 | 1,998 | 1,400 | 20,528 | 135 | 310 | 961 | 5.2 |
+| At 13 | 159 | 1,061 | 20 | 1,948 | 1,367 | 20,168 | 132 | 304 | 937 | 4.9 |
+
+In a quieter minute the reference turn took 5.6, 4.7 and 3.7 for the first, second and fourth rows. XXH3, CRC-32 and the sort gain too, and the rest are within the noise. Compiling took the same time.
+
+A turn without compute takes 0.5 to 0.8 µs in a warm loop, and the runtime about 5 on the farm. That profile is flat, and the largest parts are waking threads and allocating.
+So entering Wasm once for a whole batch could save a few tenths of a microsecond at most, and was not built. Digests take under 0.3 µs a turn.

@@ -1,8 +1,8 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Cheaper bases, and fewer of them
 
-A base of 256 MiB now takes 0.8 s of processor time over both hosts, and fresh pages add 0.45 to 0.85 s on these virtual machines. **So the aim of 1 s in all is missed. So is that of writing 8 bytes for each byte of input.**
+This was built for `b38d524f`, which [was never released](unreleased/README.md). [The last section](#what-came-back) says what came back, and the others are from then.
+
+A base of 256 MiB took 0.8 s of processor time over both hosts, and fresh pages add 0.45 to 0.85 s on these virtual machines. **So the aim of 1 s in all is missed. So is that of writing 8 bytes for each byte of input.**
 
 ## Processor time
 
@@ -45,16 +45,16 @@ Both builds ran all ten minutes side by side, with state, input and the logs' bu
 A log can now be 222 s long where it was 171, so a host's peak disk use rises. Its files are also reused less, and a new one is filled before it is used, which takes back about half of the gain.
 
 The report's `usage.written_per_input_byte` was **10.9** for the first 110 s of `cost.toml` at `f67b0fed`, with seed 62004. By arithmetic, bases were 3.4 of that and the logs 4.2. The other 3.3 would be new files and padding.
-Fetches and logs alone make 7.4. So 8 needs nearly no saves and no new files: longer logs still, and a pool several times larger. [That costs a third more disk](../disk-per-copy.md), and was not chosen.
+Fetches and logs alone make 7.4. So 8 needs nearly no saves and no new files: longer logs still, and a pool several times larger. [That costs a third more disk](disk-per-copy.md), and was not chosen.
 
-`slow-sky.toml` wrote 21 to 26, because a heavy session's members each save about every 20 s for [R130](bugs/r130-long-replay-delays-reopening.md).
+`slow-sky.toml` wrote 21 to 26, because a heavy session's members each save about every 20 s for [R130](unreleased/bugs/r130-long-replay-delays-reopening.md).
 A recovery loads only the newest base in range, so letting one member save for the crew would give a third of the replay for the same bytes. That is not built.
 
 **Starting a learner's log late** was weighed again. A session has 3.2 members on average, and a learner waits about 5 s for its base, once in 65 s. So it would spare 2% of the log's bytes, and send as many in lines.
 
 ## Resuming a base
 
-[T11](bugs/t11-repairs-crowd-a-link.md)'s last refusals came from a base of 377 MB whose donor was lost after 370.
+[T11](unreleased/bugs/t11-repairs-crowd-a-link.md)'s last refusals came from a base of 377 MB whose donor was lost after 370.
 
 | Option | Verdict |
 |---|---|
@@ -64,3 +64,29 @@ A recovery loads only the newest base in range, so letting one member save for t
 
 The price is that such a base is written only after it has arrived, about 0.5 s for 256 MiB. A repair on a free link takes about 1 s in all, so only a base that was slow is resumed.
 An app that writes all over its memory gains little: 16,000 pages a second change 94% of them in 11 s.
+
+## What came back
+
+| | |
+|---|---|
+| The list of used regions | Yes. It replaces the donor's one spare cut. The thread that [frees a region](bases-and-the-tail.md) now keeps it for 3 s first |
+| Packets that gather | Yes |
+| Resuming a base | Yes. A dry run does not model it, and starts such a base again |
+| Cuts admitted and kept by the memory that the copies leave | Yes, and what an upgrade has borrowed now counts. The fixed 1 GiB could keep only one cut of a large session |
+| [A timeout that stretches](unreleased/not-collapsing.md) while heartbeats are late | Yes. A delta sync that has taken 300 ms also stops giving way |
+| Bases at up to half of a thin path | Yes. Nothing changes on the farm's links |
+| XXH3 for pages | No. Stored bases have BLAKE3, which is a tenth of the packing and unpacking threads' time |
+| A larger window for far bases | No. Only parked sessions needed it |
+
+Four sessions of `farm.toml` ran under a sky three times as fast, on four cores of a busy machine, once each. These are samples of 0.67 ms over 30 s. The first run was short of cores and made delta syncs, which were about 700 of its first column.
+
+| | Cutting and packing | Unpacking and writing | Both socket threads |
+|---|---|---|---|
+| Before | 8,303 | 6,564 | 6,472 |
+| After | 4,387 | 4,074 | 4,454 |
+
+**That overstates the gain.** About 2,000 of the difference was the kernel's clearing of fresh pages, whose price depends on what the hypervisor has taken back. The changes were not timed one at a time here.
+
+Faults on fresh small pages are still about a third of the first two columns, and LZ4 a quarter of the first. `lz4_flex` without its checks of bounds would save under 0.2 µs an input, and was left alone.
+
+Workers and kept cuts each take what the copies leave, and do not count each other. So a host whose workers fill it can pass its limit for the 10 s that a cut is kept, as it could before.
