@@ -3,6 +3,7 @@
 //! [`crew`] has no clock. It covers elections, the fence, joint membership changes, restarts with
 //! current, old and empty disks, and whole-crew recovery, and asks whether anything that clients saw
 //! can be lost. [`lease`] has no log. It asks whether two hosts can emit at the same time.
+//! [`drift`] has the clocks and delays that it leaves out.
 //! [`ground`] has stations and former crews. It asks which recovered logs may be served, and what may be deleted.
 //! [`marks`] has the elections and leases that it leaves out, and [`endings`] the forced closes, owners and saves.
 //! [`converted_closes`] has the closes that an earlier release may have let an operator give up.
@@ -17,6 +18,7 @@
 pub mod calls;
 pub mod converted_closes;
 pub mod crew;
+pub mod drift;
 pub mod early_notes;
 pub mod endings;
 pub mod ground;
