@@ -10,6 +10,32 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// A process that is later than this was not running, so what it timed meanwhile says nothing of disks or peers.
 pub(crate) const LEAST_STALL: Duration = Duration::from_millis(10);
 
+const LATENESS_SPAN: Duration = Duration::from_secs(4);
+/// Less than this is ordinary, and more is an outage and no measure of anything.
+const LEAST_LATENESS: Duration = Duration::from_millis(40);
+const MOST_LATENESS: Duration = Duration::from_secs(1);
+/// On overloaded hosts the longest waits are this many times the usual ones.
+const GRACE_PER_LATENESS: u32 = 20;
+
+/// A mean in which older samples count for less.
+#[derive(Clone, Copy, Default)]
+struct RecentMean {
+    mean: Duration,
+    noted_at: Time,
+}
+
+impl RecentMean {
+    fn note(&mut self, now: Time, span: Duration, sample: Duration) {
+        let gap = now.since(self.noted_at);
+        let weight = gap.min(PERIOD / 4).div_duration_f32(span + gap);
+        *self = Self { mean: self.get(now, span) + sample.mul_f32(weight), noted_at: now };
+    }
+
+    fn get(self, now: Time, span: Duration) -> Duration {
+        self.mean.mul_f32(span.div_duration_f32(span + now.since(self.noted_at)))
+    }
+}
+
 /// The longest of the recent samples.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RecentMax {
@@ -39,6 +65,8 @@ pub(crate) struct Delays {
     due: Option<Time>,
     stalls: RecentMax,
     last_stall: Range<Time>,
+    /// Of its crews.
+    lateness: RecentMean,
 }
 
 impl Delays {
@@ -70,12 +98,36 @@ impl Delays {
     pub fn running_for(&self, now: Time) -> Duration {
         now.since(self.last_stall.end)
     }
+
+    /// A source and even its quickest voter are this late, so the cause is no one follower's.
+    pub fn on_crew_late(&mut self, now: Time, by: Duration) {
+        self.lateness.note(now, LATENESS_SPAN, by.min(MOST_LATENESS));
+    }
+
+    /// How much longer than usual to wait before giving a host up, or asking for a base again. Where hosts are all late
+    /// for want of processor time, new members and their bases would make them later still.
+    pub fn grace(&self, now: Time) -> Duration {
+        self.lateness.get(now, LATENESS_SPAN).saturating_sub(LEAST_LATENESS) * GRACE_PER_LATENESS
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixtures::ms;
+
+    #[test]
+    fn lasting_lateness_earns_grace_and_a_short_spell_hardly_does() {
+        let grace_after = |milliseconds: u64, by| {
+            let mut delays = Delays::default();
+            for now in (0..=milliseconds).step_by(50) {
+                delays.on_crew_late(ms(now), Duration::from_millis(by));
+            }
+            [0, 20_000].map(|later| delays.grace(ms(milliseconds + later)).as_secs())
+        };
+        assert_eq!([grace_after(60_000, 30), grace_after(500, 300)], [[0, 0]; 2]);
+        assert_eq!(grace_after(60_000, 200), [3, 0]);
+    }
 
     #[test]
     fn only_a_late_wake_is_a_stall_and_it_is_soon_forgotten() {

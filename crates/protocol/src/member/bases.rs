@@ -134,7 +134,8 @@ impl Bases {
     }
 
     pub fn can_start(&self, ctx: &Context) -> bool {
-        self.job.is_none() && ctx.now >= self.retry_at
+        let grace = || if self.failures == 0 { Duration::ZERO } else { ctx.host.delays.grace(ctx.now) };
+        self.job.is_none() && ctx.now >= self.retry_at + grace()
     }
 
     /// The donor to ask. After each failed fetch, the next one is tried. One that could not cut a base may well

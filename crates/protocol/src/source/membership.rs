@@ -146,7 +146,8 @@ impl MembershipManager {
         let missing: Vec<_> =
             wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
         self.invitations.retain(|&host, invitation| {
-            let limit = if invitation.accepted.is_some() { OFFER_USED_WITHIN } else { ANSWER_WITHIN };
+            let answer_within = ANSWER_WITHIN + ctx.host.delays.grace(now);
+            let limit = if invitation.accepted.is_some() { OFFER_USED_WITHIN } else { answer_within };
             let expired = now.since(invitation.since) > limit;
             if expired && invitation.accepted.is_none() {
                 placement.exclude(ctx, host, Exclusion::Silent);

@@ -178,6 +178,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
     alone.node.operate(ms(0), Request::Found(spec));
     let directive = Directive {
         late_stations: Vec::new(),
+        lateness: Default::default(),
         is_repair: false,
         prefers_stored: false,
         sets_soon: false,
