@@ -29,9 +29,8 @@ fn a_source_stays_if_every_host_limps() {
     assert!(!stage.noticed(0, |notice| matches!(notice, Notice::Fencing { .. })));
 }
 
-/// Known issue T22: on a saturated machine every host is late, and each replacement costs a base that makes them later.
+/// T22: on a saturated machine every host is late, and each replacement costs a base that makes them later.
 #[test]
-#[should_panic(expected = "a voter was replaced while every host was late")]
 fn a_silent_voter_is_waited_for_longer_while_every_host_is_late() {
     let mut stage = Stage::serving();
     stage.wanted = vec![0, 1, 2, 3];

@@ -247,25 +247,3 @@ fn messages_that_wait_for_a_note_outlast_a_lapse_of_the_lease() {
     assert_eq!(elections(&stage), 0);
     assert!((130..=155).contains(&stage.worst_wait), "the input waited for {} ms", stage.worst_wait);
 }
-
-#[test]
-fn a_silent_voter_is_waited_for_longer_while_every_host_is_late() {
-    let is_replaced = [0, 60].map(|last_lag| {
-        let mut stage = steady();
-        stage.wanted = vec![0, 1, 2, 3];
-        for lag in 0..60 {
-            stage.mesh.lag = lag.min(last_lag);
-            stage.run(150);
-        }
-        stage.notices.clear();
-        stage.isolate(2);
-        stage.run(2000);
-        stage.heal();
-        stage.run(3000);
-        let is_replaced = stage.voters(0) != Some(vec![0, 1, 2]);
-        stage.isolate(2);
-        stage.run_until("it is replaced in the end", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
-        is_replaced
-    });
-    assert_eq!(is_replaced, [true, false]);
-}
