@@ -60,7 +60,9 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |
 | [Logs before bases](logs-before-bases.md) | A DSCP mark replaces probing for queues, where the sky's routers honour it |
 | [Pieces of a base](parcels.md) | They travel beside QUIC, so that they can be marked and take several routes |
-| [Timeouts that fit the crew](fitting-timeouts.md) | Modelled and tried, and not in the product yet |
+| [Timeouts that fit the crew](fitting-timeouts.md) | The source tells each follower a timeout of 45 ms or more, and the lease follows from it |
+| [A dead station, and a slow one](a-dead-station.md) | Pings tell them apart. Only the silent one is given up sooner |
+| [Not collapsing](not-collapsing.md) | A crew that is all late replaces nobody for being slow |
 | [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |
 
 ## Running apps

@@ -14,7 +14,7 @@ An independent review of `bf8c219` saw it in three pairs of three, in a scenario
 The longer pause without priority is not explained. One run with priority still dropped 9 MiB of live traffic.
 
 ## Test
-`a_silent_voter_is_waited_for_longer_while_every_host_is_late` is expected to fail. It shows one of the three timeouts to which commit `b38d524f` traced the collapse, and not the collapse itself, which needs 30 cores.
+`a_silent_voter_is_waited_for_longer_while_every_host_is_late` passes with [the rules for a late crew](../not-collapsing.md). It shows one of the three timeouts to which commit `b38d524f` traced the collapse, and not the collapse itself, which needs 30 cores.
 
 ## An attempt
 A source kept a mean, over 4 s, of how late its quickest voter answered, and waited 20 times the excess over 40 ms before it gave a follower up. That story then passed, and so did the others.

@@ -63,7 +63,7 @@ A learner that gets its vote against the advice may cost one more handover.
 Around a far handover a backlog's rate is not adjusted for up to 6 s.
 
 ## Tests
-The stories above each fail without their fix. `a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time` is expected to fail. None depends on what a seed draws.
+The stories above each fail without their fix. `a_source_whose_only_neighbour_in_range_is_a_learner_is_replaced_in_time` passes since [timeouts were fitted](../fitting-timeouts.md). None depends on what a seed draws.
 `audit/cases/run known_failing_seeds` runs the first 22 seeds, and decides nothing.
 
 ## Attacks

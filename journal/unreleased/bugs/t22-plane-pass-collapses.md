@@ -8,7 +8,7 @@ An independent review of `bf8c219` saw it in three pairs of three, in a scenario
 Once the machine was saturated, round trips outlasted the lease, the wait for a voter and the wait for a donor. Each of those timeouts caused more work: an election, a new member, or another cut of a base.
 
 ## Fix
-All three stretch while the whole crew is late, and no host is then replaced for being slow. [The journal](../not-collapsing.md) has the trace and the figures.
+All three stretch while the whole crew is late, and no host is then replaced for being slow. [The journal](../../not-collapsing.md) has the trace and the figures.
 
 ## Tests
 `a_silent_voter_is_waited_for_longer_while_every_host_is_late` fails without it. `hosts_that_are_all_starved_do_not_replace_each_other` allows 40 bases, and its run took 56 without it.

@@ -1,17 +1,16 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Not collapsing under overload
 
-While a whole crew is late, it replaces nobody for being slow, and waits longer before it gives anything up. [The rules](../../docs/protocol.md) are in the protocol.
+While a whole crew is late, it replaces nobody for being slow, and waits longer before it gives anything up. [The rules](../docs/protocol.md#abrupt-loss) are in the protocol.
+They were first built in `b38d524f`, which [was never released](unreleased/README.md). The numbers are that commit's, except under [the port](#the-port).
 
 ## The problem
 
-A plane pass that saturated its machine left sessions unserved for good ([T22](bugs/t22-plane-pass-collapses.md)). It was reproduced by accident: 200 small sessions, a debug build, and 12 cores of a busy machine.
+A plane pass that saturated its machine left sessions unserved for good ([T22](unreleased/bugs/t22-plane-pass-collapses.md)). It was reproduced by accident: 200 small sessions, a debug build, and 12 cores of a busy machine.
 The links' relay ran 480 ms late at p95. The run had collapsed before its first fault, and after 150 s it had served 39% of its inputs. These fed it:
 
 | In that run | Why | What stops it |
 |---|---|---|
-| 6,650 elections | Round trips outlasted the lease, so every source stepped down | [Timeouts that stretch](../fitting-timeouts.md) |
+| 6,650 elections | Round trips outlasted the lease, so every source stepped down | [Timeouts that stretch](fitting-timeouts.md) |
 | 1,950 hosts passed over as silent or stalled | A winner gave its voters 300 ms, any source gave them 1 s, and an invitation had 700 ms | Longer waits while the crew is late |
 | 3,513 fetches of a base, of which 2,316 timed out | A transfer was given up after 1 s, and began again 200 ms later with a new cut | A transfer's timeout stretches too, and the retry waits |
 | In dry runs, 1,075 hosts passed over as too slow | Every copy needed a whole core by the clock, on any host | Nobody is too slow while the crew is late, or the source runs flat out |
@@ -41,7 +40,7 @@ In the first, refusals ended within about 20 s of the cores' return. In the seco
 
 ## Tens of inputs a second
 
-`dense.toml` on 12 cores showed refused sessions that then served almost nothing. Their [backlogs were paced](../pacing-a-backlog.md) at the least rate, since every report was late.
+`dense.toml` on 12 cores showed refused sessions that then served almost nothing. Their [backlogs were paced](pacing-a-backlog.md) at the least rate, since every report was late.
 At that rate a batch held 327 bytes, and the time that it waited for a core was lost. A batch now makes up for 50 ms of that, and holds at least 3 KiB. Only a unit test shows the gain: `dense.toml` was not run again on too few cores.
 
 The least rate was left alone. In that run it seemed to be what kept the machine working, since elections stopped once most sessions were paced.
@@ -51,3 +50,10 @@ The least rate was left alone. In that run it seemed to be what kept the machine
 - A host that keeps stalling pauses no copy, so its sessions wait without being refused as `overloaded`. That is why the scenario sets `timing = false`.
 - In the scenario's first 20 s, before any fault, its hosts paused or restarted copies 891 times. Their load of 83% is just under the limit for pausing, and the estimates probably cross it.
 - `plane-pass.toml` itself was not run again for this entry.
+
+## The port
+
+- Lateness is measured more simply: the round trip of a directive and its report, less the shortest of the term, for the quickest voter. The source's own stalls are in it, since reports wait through them.
+  `b38d524f` added up stalls, links and disks, which it measured for leaving a host that limps. So a crew whose disks are all slow earns no grace here.
+- Followers hear the figure with each directive, so a host with no source of its own also waits longer before it asks for a base again.
+- Left out: moving each follower's deadlines by the source's own stalls, and the rule that nobody is too slow while the source runs flat out.
