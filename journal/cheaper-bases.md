@@ -73,7 +73,7 @@ An app that writes all over its memory gains little: 16,000 pages a second chang
 | Packets that gather | Yes |
 | Resuming a base | Yes. A dry run does not model it, and starts such a base again |
 | Cuts admitted and kept by the memory that the copies leave | Yes, and what an upgrade has borrowed now counts. The fixed 1 GiB could keep only one cut of a large session |
-| [A timeout that stretches](unreleased/not-collapsing.md) while heartbeats are late | Yes. A delta sync that has taken 300 ms also stops giving way |
+| [A timeout that stretches](not-collapsing.md) while heartbeats are late | Yes. A delta sync that has taken 300 ms also stops giving way |
 | Bases at up to half of a thin path | Yes. Nothing changes on the farm's links |
 | XXH3 for pages | No. Stored bases have BLAKE3, which is a tenth of the packing and unpacking threads' time |
 | A larger window for far bases | No. Only parked sessions needed it |
