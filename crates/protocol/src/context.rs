@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use crate::attempts::Attempts;
 use crate::bookings::KnownBookings;
+use crate::delays::Delays;
+use crate::member::Unsteadiness;
 use crate::peer_speeds::PeerSpeeds;
 use crate::senders::Senders;
 use crate::sync_times::SyncTimes;
@@ -55,9 +57,14 @@ pub(crate) struct Host {
     /// The hosts that it has revoked. They will never answer again.
     pub revoked: BTreeSet<HostId>,
     pub stations: StationList,
+    /// The newest that its build speaks.
+    pub build_version: crate::ProtocolVersion,
+    pub cluster_version: crate::ProtocolVersion,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
     pub sync_times: SyncTimes,
+    pub delays: Delays,
+    pub unsteadiness: Unsteadiness,
     /// This host's speed, once it has run a trial.
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
@@ -96,8 +103,12 @@ impl Host {
             configuration: Layout::default(),
             revoked: BTreeSet::new(),
             stations: StationList::default(),
+            build_version: crate::ProtocolVersion::newest(),
+            cluster_version: crate::ProtocolVersion::FIRST,
             replicas: 0,
             sync_times: SyncTimes::default(),
+            delays: Delays::default(),
+            unsteadiness: Unsteadiness::default(),
             speed: None,
             peer_speeds: PeerSpeeds::default(),
             bookings: KnownBookings::default(),

@@ -42,6 +42,8 @@ pub enum HostRequest {
     Refill(Box<Refill>),
     /// From the site's station with this number. It is about no one session.
     FromStation(u32, Box<PeerStationMessage>),
+    /// Answered at once with a [`FromStation::Pong`], so that a slow disk is not taken for a dead station.
+    Ping,
 }
 
 /// A note from a source that has its lease, and has seen that the record needs it. So it covers all that was shown before.
@@ -91,6 +93,7 @@ pub enum FromStation {
     Poll(Box<Poll>),
     /// The host is to pass it on to the site's station with this number.
     ForStation(u32, Box<PeerStationMessage>),
+    Pong(SessionId),
 }
 
 /// A station's answer to a host. All of the record is synced.
@@ -107,6 +110,8 @@ pub struct StationReport {
     /// Nothing since the station started has shown that the record has every forced close and owner. Its disk may be old,
     /// and the only other record lost. Its notes count for nothing until it is refilled.
     pub is_in_doubt: bool,
+    /// The cluster's, as far as the station has heard.
+    pub version: crate::ProtocolVersion,
 }
 
 /// What a station asks and tells each host in its reach, once a second.
