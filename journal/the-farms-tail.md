@@ -46,7 +46,7 @@ Four more runs of the second build had 51 to 196 s stolen, and paused for 14 to 
 
 ## Built, and reverted
 
-**Fewer polling relay threads** (`6c3d0fa3`, `19c88cb8`), from [the unreleased work](unreleased/relay-threads.md). The lab took 9.5 cores in place of 12.3. But in three of five runs of the last build the relay fell 10 to 21 ms behind, once with only 0.5 s stolen, and the tail was no better in the others.
+**Fewer polling relay threads** (`6c3d0fa3`, `19c88cb8`), from [the unreleased work](relay-threads.md). The lab took 9.5 cores in place of 12.3. But in three of five runs of the last build the relay fell 10 to 21 ms behind, once with only 0.5 s stolen, and the tail was no better in the others.
 The cause was not traced. A spare thread that is preempted while it holds a socket would do that, and might explain T555 too.
 
 **A busy live thread that yields** (`fee9f6a0`). Yielding after every round took turns of over 3 ms from 210 to 22 in a run. The commit yields only after 200 µs without a sleep. Once stations answered fewer notes there were 18 such turns without it, and 9 to 20 with.

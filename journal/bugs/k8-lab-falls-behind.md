@@ -18,7 +18,7 @@ The relay's threads were counted from the clients' load alone, and nothing in th
 The lab polls on up to four more of 32 cores, which the hosts then lack. All of the recorded fleet runs but one would now have this failure too: their relays were 6 to 12 ms late at p99.
 
 ## Tests
-`audit/cases/run lab_falls_behind` stops the lab for 50 ms in every 250. Without the fix the verdict named only promises 8 and 9. `eighteen_sessions_get_six_relay_threads_on_32_cores` has the count.
+`audit/cases/run lab_falls_behind` stops the lab for 50 ms in every 250. Without the fix the verdict named only promises 8 and 9. `eighteen_sessions_get_three_relay_threads_on_32_cores` has the count, which is three [now that the threads share their sockets](../relay-threads.md).
 
 ## Attacks
 Only read. The new check can add a violation and remove none, and the tests that need a run to pass do not judge time.

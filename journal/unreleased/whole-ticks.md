@@ -21,7 +21,7 @@ Each change was turned off by a temporary switch, which is not in the history. [
 ## Against the release
 
 Three alternating pairs on 32 quiet cores, with seeds 66100 to 66102. No run had over 4 s stolen. Every input was served, with no refusal. The farm ran for 200 s, with 39 handovers, and `cost.toml` for 40 s.
-These include all changes since the release, stations and [the lab's fewer polling threads](relay-threads.md) among them.
+These include all changes since the release, stations and [the lab's fewer polling threads](../relay-threads.md) among them.
 
 | | `bf8c219` | `7a2ed8bb` |
 |---|---|---|
