@@ -69,7 +69,7 @@ It also adds one to three milliseconds to the load's worst thousandth, and a pau
 | Checkers, with the disk's core | About 2 | About 2.5 | The same. The app must be run again |
 | Stations | 2.5 | 2.0 | They are the product's, and not the lab's |
 
-With no polling at all the lab would take 6.5 and 7 cores, which is still over half. Without its stations it is at 0.68 and 0.76 times what it was.
+With no polling at all the lab would take 6.5 and 7 cores, which is only just half. Without its stations it is at 0.68 and 0.76 times what it was.
 
 ## Left alone
 
