@@ -1,6 +1,6 @@
 # What the lab itself costs
 
-The lab has one relay thread and one load thread for every 12,000 client batches a second, which for the farm is four polling threads in place of ten. A relay that polls has [one more, and at most three on 32 cores](relay-threads.md).
+The lab has one relay thread and one load thread for every 12,000 client batches a second, which for the farm is four polling threads in place of ten. A relay that polls has [three on the farm](relay-threads.md).
 The thread that keeps the disk's core awake now does the checking, instead of spinning.
 
 ## The problem

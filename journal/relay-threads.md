@@ -36,6 +36,7 @@ The plane's inputs get quicker with every core that hosts are given, though that
 ## What was kept
 
 **Three threads.** That is the whole of the saving. By itself it made the plane's links ten times later at p99.
+Both scenarios have about 100,000 inputs a second and cost the relay the same, though the plane has twice the batches. So above 120,000 there is a thread for each 40,000, and `dense.toml` gets five. That is an extrapolation. Neither it nor K8's run under faults was timed.
 
 **Shared sockets.** A thread serves its own three. When they have nothing, it serves any socket that has not been served for 30 µs. By itself this saves nothing, and cuts lateness at p99.9 to between a quarter and a seventh.
 Sending can wake an idle virtual core, which is slow, and the sender's other flows no longer wait for that.
