@@ -32,7 +32,7 @@ use statite_cluster::{Cluster, LayoutOrigin};
 use statite_net::{
     BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection, Shared, StationId,
 };
-use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
+use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus, State};
 use statite_protocol::{HostId, SessionId};
 
 pub use self::bundles::AssetSource;
@@ -117,11 +117,14 @@ pub enum OperatorError {
 
 pub struct Operator {
     cluster: Cluster,
+    credential: Credential,
     endpoint: Endpoint,
     net: Shared,
     cell: CellId,
     /// The host through which each station was last reached.
     relays: BTreeMap<StationId, ProcessId>,
+    /// See [`look_first_at`](Self::look_first_at).
+    last_seen: Option<SessionSurvey>,
     /// How long a host that is connected may take over one call, while that makes no progress.
     pub timeout: Duration,
     /// Where the large assets are of the apps that it gives to hosts.
@@ -154,14 +157,16 @@ impl Operator {
         if credential.identity() != Identity::Operator {
             return Err(OperatorError::NotAnOperator(credential.identity()));
         }
-        let config = cluster.caller(bind, credential);
+        let config = cluster.caller(bind, credential.clone());
         let (net, endpoint) = (config.shared.clone(), Endpoint::bind(config)?);
         Ok(Self {
             cluster: cluster.clone(),
+            credential,
             endpoint,
             net,
             cell: CellId::FIRST,
             relays: BTreeMap::new(),
+            last_seen: None,
             timeout: Duration::from_secs(30),
             assets: AssetSource::None,
             patience: Duration::MAX,
@@ -173,6 +178,38 @@ impl Operator {
             catching_up: BTreeSet::new(),
             in_doubt: BTreeSet::new(),
         })
+    }
+
+    /// Another with a socket of its own, for another thread.
+    pub fn fork(&self) -> Result<Self, OperatorError> {
+        let bind = SocketAddr::new(self.endpoint.local_address().ip(), 0);
+        let new = Self::new(&self.cluster, self.credential.clone(), Some(bind))?;
+        Ok(Self { relays: self.relays.clone(), timeout: self.timeout, ..new })
+    }
+
+    /// Forgets what holds for one command only. An operator that is kept calls this before each.
+    pub fn reset(&mut self) {
+        (self.patience, self.give_up, self.assets) = (Duration::MAX, None, AssetSource::None);
+        (self.cell, self.last_seen) = (CellId::FIRST, None);
+        self.silent_stations.clear();
+        self.catching_up.clear();
+        self.in_doubt.clear();
+    }
+
+    /// From now on [`source_of`](Self::source_of) asks this session's holders first. That avoids waiting for dead hosts over
+    /// other sites.
+    pub fn look_first_at(&mut self, session: &SessionSurvey) {
+        self.last_seen = Some(session.clone());
+    }
+
+    /// Stations note the commits of only one crew, so no other host can have a better answer than a source that serves.
+    fn serving_source(&mut self, session: SessionId) -> Option<(HostId, SessionStatus)> {
+        let before = self.last_seen.take_if(|it| it.id() == session)?;
+        let now = self.resurvey(&before);
+        self.last_seen = now.clone().or(Some(before));
+        let now = now.filter(|it| it.status().has_lease && it.state() == Some(&State::Serving))?;
+        self.cell = now.cell;
+        Some((now.source()?, now.status().clone()))
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -204,6 +241,9 @@ impl Operator {
     /// Finds a session's source, which is in range of some site unless the session is in trouble.
     /// Its cell becomes the current one.
     pub fn source_of(&mut self, session: SessionId) -> Result<(HostId, SessionStatus), OperatorError> {
+        if let Some(found) = self.serving_source(session) {
+            return Ok(found);
+        }
         let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|w| w.host).collect();
         let mut processes = self.cluster.file.book.processes();

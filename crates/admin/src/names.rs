@@ -66,8 +66,8 @@ impl Unheld {
 /// Silent hosts that are enough to hide something of which no station that answers knows.
 #[derive(Clone, Debug)]
 pub struct Gap {
-    site: SiteName,
-    hosts: Vec<ProcessId>,
+    pub site: SiteName,
+    pub hosts: Vec<ProcessId>,
     has_stations: bool,
     silent_stations: Vec<StationId>,
 }

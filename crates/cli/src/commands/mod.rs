@@ -1,8 +1,9 @@
 //! The subcommands. An error means that the command could not run.
 
 mod check;
-mod cluster;
+pub mod cluster;
 mod completions;
+mod console;
 mod demo;
 mod deploy;
 mod dev;
@@ -20,7 +21,7 @@ mod scenario;
 pub mod session;
 mod sim;
 mod station;
-mod status;
+pub mod status;
 mod terminal;
 mod token;
 mod up;
@@ -44,6 +45,7 @@ pub enum Command {
     Sim(sim::Args),
     Host(host::Args),
     Status(status::Args),
+    Console(console::Args),
     Cluster(cluster::Args),
     Session(session::Args),
     New(new::Args),
@@ -73,6 +75,7 @@ impl Command {
             Self::Sim(args) => sim::run(args),
             Self::Host(args) => host::run(args),
             Self::Status(args) => status::run(args),
+            Self::Console(args) => console::run(args),
             Self::Cluster(args) => cluster::run(args),
             Self::Session(args) => session::run(args),
             Self::New(args) => new::run(args),

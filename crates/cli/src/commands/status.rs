@@ -1,7 +1,7 @@
 //! `statite status`: the cluster at a glance.
 
 mod builds;
-mod stations;
+pub mod stations;
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
@@ -10,7 +10,7 @@ use std::time::{Instant, SystemTime};
 use miette::{IntoDiagnostic, Result};
 use serde::Serialize;
 use serde_json::json;
-use statite_admin::{Build, CREW, OperatorError, SessionSurvey};
+use statite_admin::{Build, CREW, OperatorError, SessionSurvey, Survey};
 use statite_cluster::ClusterFile;
 use statite_net::Rejection;
 use statite_protocol::HostId;
@@ -44,17 +44,17 @@ pub struct Args {
 }
 
 #[derive(Serialize)]
-struct Row<'a> {
-    host: HostId,
+pub struct Row<'a> {
+    pub host: HostId,
     cell: CellId,
-    state: &'static str,
+    pub state: &'static str,
     in_range_of: Vec<&'a str>,
-    source_of: usize,
+    pub source_of: usize,
     follower_of: usize,
     state_bytes: u64,
-    disk_failing: bool,
+    pub disk_failing: bool,
     #[serde(flatten)]
-    build: BuildColumns,
+    pub build: BuildColumns,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
@@ -67,10 +67,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let versions = Versions::ask(&mut operator, &survey.answering_in(None));
     let stations = Stations::ask(&mut operator);
     let (sky, now) = (&operator.cluster().sky, operator.cluster().sky_time(Instant::now()));
-    let builds: BTreeMap<_, _> =
-        versions.rows.iter().filter_map(|row| Some((row.process(), row.build.0.as_ref()?))).collect();
-    let row = |(host, status): &(_, _)| Row::new(sky, now, *host, status, builds.get(host).copied());
-    let rows: Vec<_> = survey.hosts.iter().map(row).collect();
+    let rows = Row::all(sky, now, &survey, &versions);
     let mut open = survey.sessions();
     open.retain(|session| session.is_open());
     let unserved: Vec<_> = open.iter().filter(|session| session.state() != Some(&State::Serving)).collect();
@@ -115,7 +112,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     text = format!("{}\n{}", text.trim_end(), versions.summary());
     text.truncate(text.trim_end().len());
     let protocol = operator.cluster().file.protocol;
-    let of_hosts = builds.iter().map(|(host, &build)| (host.to_string(), build));
+    let of_hosts =
+        rows.iter().filter_map(|row| Some((row.host.in_cell(row.cell).to_string(), row.build.0.as_ref()?)));
     text += &builds::summary(protocol, of_hosts.chain(stations.builds()));
     text.extend(
         rows.iter()
@@ -165,6 +163,13 @@ fn cells_that_may_hide_a_crew(rows: &[Row], file: &ClusterFile) -> BTreeMap<Cell
 }
 
 impl<'a> Row<'a> {
+    pub fn all(sky: &'a Sky, now: SkyTime, survey: &Survey, versions: &Versions) -> Vec<Self> {
+        let builds: BTreeMap<_, _> =
+            versions.rows.iter().filter_map(|row| Some((row.process(), row.build.0.as_ref()?))).collect();
+        let row = |(host, status): &(_, _)| Self::new(sky, now, *host, status, builds.get(host).copied());
+        survey.hosts.iter().map(row).collect()
+    }
+
     fn new(
         sky: &'a Sky,
         now: SkyTime,

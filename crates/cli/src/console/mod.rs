@@ -2,8 +2,11 @@
 //!
 //! A [`ViewBuilder`](view_builder::ViewBuilder) folds the lab's events into a [`View`](view::View), which
 //! is all that the page knows. Its source is in `console/`, at the top of the repository.
+//!
+//! A real cluster has a page of its own, in [`fleet`].
 
 mod cost;
+mod fleet;
 mod page;
 mod report;
 mod scene;
@@ -46,19 +49,27 @@ pub struct Console {
 
 impl ConsoleArgs {
     pub fn bind(&self) -> Result<Console> {
-        let on_loopback = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
-        let listener = match self.console {
-            Some(address) => TcpListener::bind(address),
-            None => on_loopback(USUAL_PORT).or_else(|_| on_loopback(0)),
-        };
-        let listener = listener.map_err(|error| {
-            miette!(help = "choose another address with --console", "the console cannot listen: {error}")
-        })?;
-        Ok(Console { address: listener.local_addr().into_diagnostic()?, listener })
+        Console::bind(self.console, "--console")
     }
 }
 
 impl Console {
+    /// `flag` is the one that gives the address.
+    pub fn bind(address: Option<SocketAddr>, flag: &str) -> Result<Self> {
+        let on_loopback = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        let listener = match address {
+            Some(address) => TcpListener::bind(address),
+            None => on_loopback(USUAL_PORT).or_else(|_| on_loopback(0)),
+        };
+        let listener = listener.map_err(|error| {
+            miette!(
+                help = format!("choose another address with {flag}"),
+                "the console cannot listen: {error}"
+            )
+        })?;
+        Ok(Self { address: listener.local_addr().into_diagnostic()?, listener })
+    }
+
     pub fn url(&self) -> String {
         format!("http://{}/", self.address)
     }

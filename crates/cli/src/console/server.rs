@@ -21,8 +21,8 @@ const DOWN_FOR: Duration = Duration::from_secs(3);
 /// A header that `POST /kill` requires, against CSRF: a page of another origin cannot set a custom header unless we
 /// allow it.
 const INTENT: &str = "Statite-Console";
-const HEADERS: &[(&str, &str)] = &[("Cache-Control", "no-store"), ("X-Frame-Options", "DENY")];
-const MAX_CONNECTIONS: usize = 64;
+pub const HEADERS: &[(&str, &str)] = &[("Cache-Control", "no-store"), ("X-Frame-Options", "DENY")];
+pub const MAX_CONNECTIONS: usize = 64;
 
 pub struct Server {
     on_loopback: bool,
@@ -48,11 +48,10 @@ impl Server {
     }
 
     fn answer(&self, request: &Request) -> Response {
-        if self.on_loopback && !request.header("Host").is_some_and(is_address_or_localhost) {
-            return Response::text(
-                StatusCode::FORBIDDEN,
-                "Open the console by its address, or as localhost.",
-            );
+        if self.on_loopback
+            && let Some(refusal) = refusal_of_host_name(request)
+        {
+            return refusal;
         }
         match (request.method(), request.path()) {
             ("GET" | "HEAD", "/") => Response::new(StatusCode::OK, "text/html", page::live()),
@@ -105,4 +104,11 @@ impl Server {
         *last_kill = Some(Instant::now());
         Ok(host)
     }
+}
+
+/// Another site's page could otherwise reach the console, by pointing its own name at this address.
+pub fn refusal_of_host_name(request: &Request) -> Option<Response> {
+    let is_allowed = request.header("Host").is_some_and(is_address_or_localhost);
+    (!is_allowed)
+        .then(|| Response::text(StatusCode::FORBIDDEN, "Open the console by its address, or as localhost."))
 }

@@ -12,6 +12,7 @@ mod fleet;
 mod leak;
 mod live;
 mod load;
+mod many;
 mod metrics;
 mod orbits;
 mod owners;

@@ -13,11 +13,11 @@ use crate::fleet::{Fleet, HOSTS, Process, eventually};
 use crate::service::Service;
 
 /// A version whose import traps.
-const BROKEN: u64 = 40;
+pub const BROKEN: u64 = 40;
 
 impl Fleet {
     /// Writes the project `vN`, and returns its hash. Only version 1 traps on an input that starts with `T`.
-    fn write_version(&self, version: u64, service: &Service) -> String {
+    pub fn write_version(&self, version: u64, service: &Service) -> String {
         let module = include_str!("versions.wat")
             .replace("$VERSION", &version.to_string())
             .replace("$PAGES", &(1 + version % 3 * 20).to_string())

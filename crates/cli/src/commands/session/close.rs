@@ -1,23 +1,23 @@
 //! `statite session close`.
 
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, ensure};
 use serde_json::json;
-use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey};
+use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey, Survey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State, Wanted};
 use statite_protocol::{End, HostId, Index, Saving, SessionId, StationId};
 
 use super::condition::{waits_for, why_unsaved};
+use super::many::{self, Action, MANY, Targets};
+use super::outcome::{Context, Outcome};
 use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
+use super::save_set::place_of;
 use super::unlogged_save::UnloggedSave;
 use super::{doubtful_bases, forced_close, open_calls, untold};
-use crate::exit;
-use crate::operator_args::OperatorArgs;
 use crate::output::list;
 
 /// How long a forced close waits for a source to log it, before it tells each host directly.
@@ -34,11 +34,20 @@ Exits with 1 if it is not closed when the wait is over. It is safe to repeat.
 
 Examples:
   statite session close turbine-7 --save last
-  statite session close turbine-7 --force"
+  statite session close turbine-7 --force
+  statite session close --site north --save last"
 )]
+#[command(mut_arg("running", |it| it.visible_alias("app")))]
 pub struct Args {
-    session: String,
-    /// Save it once its turns have stopped, and before anything is deleted. The directory must be new or empty
+    #[command(flatten)]
+    targets: Targets,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Clone, clap::Args)]
+struct Options {
+    /// Save it once its turns have stopped, and before anything is deleted. The directory must be new or empty. Of many sessions, each gets a directory in it
     #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["force", "discard_unsaved"])]
     save: Option<PathBuf>,
     // It closes without another save. There is no gain to measure. It is off because it deletes acknowledged
@@ -51,27 +60,47 @@ pub struct Args {
     // what is still owed. Use it once all that is wanted has been saved. See
     // journal/bugs/o11-close-loses-outputs.md.
     /// Discard pending outputs and effects, and whatever has not been saved. This works even if the session has no source
-    #[arg(long)]
+    #[arg(long, conflicts_with = MANY)]
     force: bool,
     // It closes although a restored session's rejections cannot be read. There is no gain to measure. It is off
     // because the service could apply an effect after later ones. Use it after comparing the service's record by
     // hand. See journal/bugs/r43-restore-repeats-a-rejected-effect.md.
     /// Call its unanswered effects although another session with its state may have had them rejected
-    #[arg(long, conflicts_with = "force")]
+    #[arg(long, conflicts_with_all = ["force", MANY])]
     accept_doubtful_effects: bool,
     /// How long to wait for it to close. With --save, that long again for it to stop, and for calls that are open
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
 }
 
-pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+pub fn run(args: Args, operator: &mut Operator, context: &Context) -> Result<Outcome> {
+    match &args.targets.session {
+        Some(name) => close(name, args.options, operator, context),
+        None => many::run(&args.targets, &args.options, operator, context.cluster_path),
+    }
+}
+
+impl Action for Options {
+    const DONE: &str = "closed";
+
+    fn reason_to_skip(&self, _: &SessionSurvey) -> Option<String> {
+        None
+    }
+
+    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<Outcome> {
+        let save = self.save.as_ref().map(|directory| place_of(session, directory));
+        close(&session.id().to_string(), Self { save, ..self.clone() }, operator, context)
+    }
+}
+
+fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Context) -> Result<Outcome> {
     let archive = args.save.as_deref().map(Archive::at);
     // These two must hear from every host that they can, however long that takes.
     let surveyed = match args.force || args.save.is_some() {
-        true => operator.survey_for(&args.session).map(|survey| (survey, args.wait)),
-        false => operator.survey_within(&args.session, args.wait),
+        true => operator.survey_for(name).map(|survey| (survey, args.wait)),
+        false => operator.survey_within(name, args.wait),
     };
-    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(&args.session)?, wait)));
+    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(name)?, wait)));
     let mut session;
     (session, args.wait) = match found {
         Ok(found) => found,
@@ -81,18 +110,13 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         }
         // A closed session is soon deleted, and its tombstones know it only by its id.
         Err(error) => {
-            let id = args
-                .session
-                .parse()
-                .ok()
-                .filter(|&id| is_deleted(operator, id))
-                .ok_or(error)
-                .into_diagnostic()?;
+            let id =
+                name.parse().ok().filter(|&id| is_deleted(operator, id)).ok_or(error).into_diagnostic()?;
             let silent = record_close_of_deleted(operator, id);
             if args.force
-                && let Some(verdict) = forced_close::of_deleted(id, operator, out)?
+                && let Some(outcome) = forced_close::of_deleted(id, operator, out)?
             {
-                return Ok(verdict);
+                return Ok(outcome);
             }
             let is_saved = archive.is_none_or(|archive| archive.last_save_of(id).is_some());
             ensure!(is_saved, "{id} is closed and deleted, so it can no longer be saved");
@@ -100,17 +124,15 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
                 "id": id.to_string(), "closed": true, "state": "closed", "waits_for": null, "silent_stations": silent,
                 "unconfirmed_clients": [],
             });
-            out.print(
-                json,
-                &if silent.is_empty() { format!("{id} is closed") } else { unrecorded_close(id, &silent) },
-            );
-            return Ok(exit::verdict(silent.is_empty()));
+            let text =
+                if silent.is_empty() { format!("{id} is closed") } else { unrecorded_close(id, &silent) };
+            return Ok(Outcome { json, text, is_success: silent.is_empty() });
         }
     };
     operator.ensure_site_has_stations(session.status().site).into_diagnostic()?;
     operator.set_cell(session.cell);
     if args.force && !args.discard_unsaved {
-        doubtful_bases::ensure_all_are_kept(&session, out.cluster_path())?;
+        doubtful_bases::ensure_all_are_kept(&session, out.cluster_path)?;
     }
     for line in beyond_the_recovery(&session, None) {
         out.say(&format!("{line} Closing deletes them."));
@@ -123,7 +145,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     if args.force && session.is_open() {
         let mut closer = Closer::new(&args, args.wait.min(SOURCE_TIME));
         let through_source = |operator: &mut Operator, session: &mut _| closer.close(operator, session);
-        return forced_close::of_held(&args.session, session, through_source, operator, out);
+        return forced_close::of_held(name, session, through_source, operator, out);
     }
     // A closed session stays for as long as clients collect their outputs, unless it is told not to.
     if args.force {
@@ -137,7 +159,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
     let mut closer = Closer::new(&args, args.wait);
     let saved =
         archive.map(|archive| stop_and_save(operator, &mut session, &archive, &mut closer)).transpose()?;
-    let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
+    let unlogged = UnloggedSave::of(session.id(), out.cluster_path);
     let is_remembered = session.holders.iter().any(|(_, held)| held.has_unlogged_save);
     let saving = match &saved {
         Some(saved) => saved.as_ref().map(|saved| Saving::Through(saved.through.index)),
@@ -168,7 +190,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         false => Vec::new(),
     };
 
-    let (name, id, is_saved) = (&args.session, session.id().to_string(), saved.map(|it| it.is_some()));
+    let (id, is_saved) = (session.id().to_string(), saved.map(|it| it.is_some()));
     let mut text = match closer.obstacle {
         _ if !silent.is_empty() => unrecorded_close(session.id(), &silent),
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
@@ -204,8 +226,7 @@ pub fn run(mut args: Args, operator: &mut Operator, out: &OperatorArgs) -> Resul
         "untold_answers": untold.map(untold::json), "calls": open_calls::json(&session.status().calls),
         "unconfirmed_clients": unconfirmed,
     });
-    out.print(json, &text);
-    Ok(exit::verdict(is_closed && silent.is_empty()))
+    Ok(Outcome { json, text, is_success: is_closed && silent.is_empty() })
 }
 
 pub fn unrecorded_close(id: SessionId, silent: &[StationId]) -> String {
@@ -225,8 +246,13 @@ fn record_close_of_deleted(operator: &mut Operator, id: SessionId) -> Vec<Statio
     }
 }
 
+/// Stations have a close just before the log does, and for good. Old disks can show such a session as open.
+pub fn has_closed(survey: &Survey, session: &SessionSurvey) -> bool {
+    !survey.holds_its_name(session) && !(session.is_open() && has_stopped(session))
+}
+
 /// It takes no more inputs.
-fn has_stopped(session: &SessionSurvey) -> bool {
+pub fn has_stopped(session: &SessionSurvey) -> bool {
     session.source().is_some() && session.status().is_closing
 }
 
@@ -309,7 +335,7 @@ struct Closer {
 }
 
 impl Closer {
-    fn new(args: &Args, wait: Duration) -> Self {
+    fn new(args: &Options, wait: Duration) -> Self {
         Self {
             force: args.force,
             accepts_doubtful_effects: args.accept_doubtful_effects,
@@ -365,7 +391,7 @@ impl Closer {
 }
 
 /// That no host reports the session does not prove that it closed. Its stations or its tombstones must say so.
-fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
+pub fn is_deleted(operator: &mut Operator, id: SessionId) -> bool {
     let Some(survey) = operator.survey().ok().filter(|survey| survey.get(id).is_none()) else { return false };
     let records = operator.read_records(Wanted::Sessions(vec![id]));
     (records.is_closed_for_good(id) && operator.are_tombstones_stored(&survey, id))

@@ -1,7 +1,5 @@
 //! `statite session close --force`, which needs neither a source nor any host of the session's crew.
 
-use std::process::ExitCode;
-
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
 use statite_admin::{Discarded, ForcedClose, Operator, SessionSurvey, Unheld};
@@ -10,9 +8,8 @@ use statite_protocol::wire::State;
 
 use super::condition::numbers;
 use super::doubtful_bases;
+use super::outcome::{Context, Outcome};
 use super::unlogged_save::UnloggedSave;
-use crate::exit;
-use crate::operator_args::OperatorArgs;
 use crate::output::{count, list, printable};
 
 const UNCOUNTED: &str = "any unanswered effects and untaken outputs, which no host can count now";
@@ -23,8 +20,8 @@ pub fn of_held(
     mut session: SessionSurvey,
     through_source: impl FnOnce(&mut Operator, &mut SessionSurvey) -> bool,
     operator: &mut Operator,
-    out: &OperatorArgs,
-) -> Result<ExitCode> {
+    out: &Context,
+) -> Result<Outcome> {
     let (id, discarded) = (session.id(), owed(&session));
     out.say(&format!("Discarding the state of {name} ({id}), with {discarded}"));
     let before = session.clone();
@@ -32,24 +29,24 @@ pub fn of_held(
     let is_logged = through_source(operator, &mut session);
     let outcome = operator.close_by_force(&session, is_logged).into_diagnostic()?;
     if outcome.is_closed() {
-        doubtful_bases::forget(&before, out.cluster_path());
+        doubtful_bases::forget(&before, out.cluster_path);
     }
     Ok(report(&outcome, name, id, &discarded, out))
 }
 
-pub fn of_unheld(session: &Unheld, operator: &mut Operator, out: &OperatorArgs) -> ExitCode {
+pub fn of_unheld(session: &Unheld, operator: &mut Operator, out: &Context) -> Outcome {
     let (name, id) = (printable(&session.name), session.id);
     out.say(&format!("Discarding the state of {name} ({id}), with {UNCOUNTED}"));
     report(&operator.close_unheld(session), &name, id, UNCOUNTED, out)
 }
 
 /// `None` if nothing is left to do for this session, which no host that answers holds any longer.
-pub fn of_deleted(id: SessionId, operator: &mut Operator, out: &OperatorArgs) -> Result<Option<ExitCode>> {
+pub fn of_deleted(id: SessionId, operator: &mut Operator, out: &Context) -> Result<Option<Outcome>> {
     let outcome = operator.finish_forced_close(id).into_diagnostic()?;
     Ok(outcome.map(|it| report(&it, &id.to_string(), id, UNCOUNTED, out)))
 }
 
-fn report(outcome: &ForcedClose, name: &str, id: SessionId, discarded: &str, out: &OperatorArgs) -> ExitCode {
+fn report(outcome: &ForcedClose, name: &str, id: SessionId, discarded: &str, out: &Context) -> Outcome {
     let (Discarded { unreached, may_serve }, silent, is_closed) =
         (&outcome.hosts, outcome.stations.silent(), outcome.is_closed());
     let (hosts, again) = (list(unreached), format!("`statite session close --force {id}`"));
@@ -84,16 +81,15 @@ fn report(outcome: &ForcedClose, name: &str, id: SessionId, discarded: &str, out
         text += &format!("\nNot every station answered: {}", list(&silent));
     }
     if is_closed {
-        UnloggedSave::of(id, out.cluster_path()).forget();
+        UnloggedSave::of(id, out.cluster_path).forget();
     }
     let json = json!({
         "id": id.to_string(), "closed": is_closed, "state": if is_closed { "closed" } else { "unknown" },
         "discarded": discarded, "unreached": unreached,
         "silent_stations": Vec::from_iter(silent.iter().map(ToString::to_string)),
     });
-    out.print(json, &text);
     // A majority of the crew may still have the data, even if it can never be served.
-    exit::verdict(is_closed && !may_serve)
+    Outcome { json, text, is_success: is_closed && !may_serve }
 }
 
 fn owed(session: &SessionSurvey) -> String {

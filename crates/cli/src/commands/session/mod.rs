@@ -8,10 +8,13 @@ mod disagreement;
 mod doubtful_bases;
 mod forced_close;
 mod later_owners;
+mod many;
 mod open_calls;
+mod outcome;
 mod restore;
 mod resume;
 mod save;
+mod save_set;
 mod shortfall;
 mod shown_loss;
 mod unlogged_save;
@@ -27,6 +30,7 @@ use statite_admin::{Call, Operator, OperatorError, Reader, SessionSurvey, Topic,
 use statite_protocol::wire::{Request, Wanted};
 use statite_protocol::{HostId, Position};
 
+use self::outcome::{Context, Outcome};
 use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
 use crate::output;
@@ -42,7 +46,8 @@ Examples:
   statite session list
   statite session show turbine-7
   statite session move turbine-7 --to 4
-  statite session close turbine-7"
+  statite session close turbine-7
+  statite session upgrade --site north --app my-app"
 )]
 pub struct Args {
     #[command(subcommand)]
@@ -97,16 +102,21 @@ Examples:
 
 pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
     let operator = &mut out.connect()?;
+    let context = &Context { cluster_path: out.cluster_path(), say: &|text| out.say(text) };
+    let print = |outcome: Outcome| {
+        out.print(outcome.json, &outcome.text);
+        exit::verdict(outcome.is_success)
+    };
     match action {
         Action::Create(args) => create::run(args, operator, &out),
         Action::List => list(operator, &out),
         Action::Show { session, handovers } => show(operator, &out, &session, handovers),
         Action::Move { session, to, wait } => hand_over(operator, &out, &session, to, wait),
-        Action::Upgrade(args) => upgrade::run(args, operator, &out),
-        Action::Save(args) => save::run(args, operator, &out),
+        Action::Upgrade(args) => upgrade::run(args, operator, context).map(print),
+        Action::Save(args) => save::run(args, operator, context).map(print),
         Action::Restore(args) => restore::run(args, operator, &out),
-        Action::Resume(args) => resume::run(args, operator, &out),
-        Action::Close(args) => close::run(args, operator, &out),
+        Action::Resume(args) => resume::run(args, operator, context).map(print),
+        Action::Close(args) => close::run(args, operator, context).map(print),
     }
 }
 

@@ -2,7 +2,6 @@
 
 mod requests;
 
-use std::process::ExitCode;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
@@ -14,11 +13,11 @@ use statite_protocol::{ClientId, Dispute, Rank};
 use self::requests::{ask_until_changed, await_note, end_suspension};
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
+use super::many::{self, Action, MANY, Targets};
+use super::outcome::{Context, Outcome};
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
 use super::shown_loss::ShownLoss;
 use crate::commands::cluster::revoke::await_logging;
-use crate::exit;
-use crate::operator_args::OperatorArgs;
 use crate::output::{count, list};
 
 /// A recovery that needs no operator is confirmed within this time.
@@ -33,15 +32,29 @@ flags, the command then only says what is at risk and which flags accept that, a
 
 Examples:
   statite session resume turbine-7
-  statite session resume turbine-7 --accept-loss --bar 3"
+  statite session resume turbine-7 --accept-loss --bar 3
+  statite session resume --running my-app"
 )]
+#[command(mut_arg("running", |it| it.visible_alias("app")))]
 pub struct Args {
+    #[command(flatten)]
+    targets: Targets,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Clone, clap::Args)]
+struct Options {
+    #[arg(skip)]
     session: String,
+    /// Nobody reads each session's warnings in time, so whatever needs one fails.
+    #[arg(skip)]
+    is_one_of_many: bool,
     // It ends a recovery's wait. There is no gain to measure. It is off because acknowledged inputs may be
     // lost. Use it when the hosts or clients that are awaited will not return. See
     // journal/confirming-a-recovery.md.
     /// Accept that the recovered log may lack inputs that were acknowledged
-    #[arg(long)]
+    #[arg(long, conflicts_with = MANY)]
     accept_loss: bool,
     /// Permanently refuse these clients. Every client that has contradicted the recovered log must be named
     #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
@@ -56,25 +69,48 @@ pub struct Args {
     // session could then run twice. Use it once those disks are known to be gone. See journal/restoring.md.
     /// Resume although a session that was restored from this state cannot be reached, or silent hosts may know of one, or
     /// of a close. If such a session ever runs again, both will serve clients and call the outside service
-    #[arg(long)]
+    #[arg(long, conflicts_with = MANY)]
     copy_will_never_run: bool,
     // It resumes although a restored session's rejections cannot be read. There is no gain to measure. It is off
     // because the service could apply an effect after later ones. Use it after comparing the service's record by
     // hand. See journal/bugs/r43-restore-repeats-a-rejected-effect.md.
     /// Call its unanswered effects although another session with its state may have had them rejected
-    #[arg(long)]
+    #[arg(long, conflicts_with = MANY)]
     accept_doubtful_effects: bool,
     // It gets a session past an event that its app cannot handle. There is no gain to measure. It is off because the
     // app is never told. Use it when the app cannot be mended. See journal/bugs/o929-resume-drops-the-failed-event.md.
     /// Drop the timer, answer or joining on which the app failed, instead of trying it again
-    #[arg(long, conflicts_with = "accept_loss")]
+    #[arg(long, conflicts_with_all = ["accept_loss", MANY])]
     drop_event: bool,
     /// How long to wait for it to serve
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
     wait: Duration,
 }
 
-pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
+pub fn run(Args { targets, options }: Args, operator: &mut Operator, context: &Context) -> Result<Outcome> {
+    match targets.session {
+        Some(session) => resume(Options { session, ..options }, operator, context),
+        None => many::run(&targets, &options, operator, context.cluster_path),
+    }
+}
+
+impl Action for Options {
+    const DONE: &str = "resumed";
+
+    fn reason_to_skip(&self, session: &SessionSurvey) -> Option<String> {
+        is_running(session).then(|| session.state_name().into())
+    }
+
+    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<Outcome> {
+        resume(
+            Self { session: session.id().to_string(), is_one_of_many: true, ..self.clone() },
+            operator,
+            context,
+        )
+    }
+}
+
+fn resume(args: Options, operator: &mut Operator, out: &Context) -> Result<Outcome> {
     let (survey, wait) = operator.survey_within(&args.session, args.wait).into_diagnostic()?;
     operator.end_after(wait);
     let (name, mut session) = (&args.session, survey.find(&args.session).into_diagnostic()?);
@@ -113,13 +149,18 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
              The hosts that answer have old disks. Reach the other hosts, or stop them first"
         );
         risks = risks_of(operator, &session, &resume);
+        // Showing a loss counts as the operator's having seen it.
+        ensure!(
+            !args.is_one_of_many,
+            "nothing was changed, because it was recovered from disks. Resume it by itself"
+        );
         out.say(&format!(
             "{name} was recovered from disks. Carrying on risks this:\n  {}",
             risks.join("\n  ")
         ));
         needs = missing_flags(&session, &resume)?;
         let mark = highest.filter(|it| is_behind && it.generation != session.status().crew.reformed);
-        loss = mark.map(|mark| ShownLoss::of(session.id(), mark, out.cluster_path()));
+        loss = mark.map(|mark| ShownLoss::of(session.id(), mark, out.cluster_path));
         let has_changed = mark.is_some_and(|mark| source_has_shown_another(operator, &session, mark))
             || loss.as_ref().is_some_and(ShownLoss::has_changed);
         loss.iter().for_each(ShownLoss::record);
@@ -166,6 +207,10 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
                 out.say(&line);
                 risks.push(line);
             }
+            ensure!(
+                risks.is_empty() || !args.is_one_of_many,
+                "nothing was changed, because another session has had its state. To accept that, resume it by itself"
+            );
             take_over(operator, &survey, &session, &args)?;
         }
         if awaits_confirmation(&session) && operator.may_hide_a_save(&survey, &session) {
@@ -199,19 +244,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         }
     }
 
-    let is_running = !awaits_confirmation(&session)
-        && matches!(
-            session.state(),
-            Some(
-                State::Serving
-                    | State::OutOfRange
-                    | State::Overloaded
-                    | State::Finishing
-                    | State::Closing { .. }
-                    | State::Unsaved
-                    | State::Closed
-            )
-        );
+    let is_running = is_running(&session);
     loss.iter().filter(|_| is_running).for_each(ShownLoss::forget);
     let text = match &needs {
         Some(flags) => {
@@ -227,9 +260,25 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "id": session.id().to_string(), "resumed": is_running, "state": session.state_name(),
         "waits_for": waits_for(&session), "risks": risks, "needs": needs,
     });
-    out.print(json, &text);
     // A repeat would drop the next event.
-    Ok(exit::verdict(is_running || has_dropped))
+    Ok(Outcome { json, text, is_success: is_running || has_dropped })
+}
+
+/// Whether there is nothing to resume.
+fn is_running(session: &SessionSurvey) -> bool {
+    !awaits_confirmation(session)
+        && matches!(
+            session.state(),
+            Some(
+                State::Serving
+                    | State::OutOfRange
+                    | State::Overloaded
+                    | State::Finishing
+                    | State::Closing { .. }
+                    | State::Unsaved
+                    | State::Closed
+            )
+        )
 }
 
 /// The loss may have been shown on another machine. A new source has forgotten that, so [`ShownLoss`] is kept too.
@@ -261,7 +310,12 @@ fn since_the_save(operator: &mut Operator, survey: &Survey, session: &SessionSur
     ))
 }
 
-fn take_over(operator: &mut Operator, survey: &Survey, session: &SessionSurvey, args: &Args) -> Result<()> {
+fn take_over(
+    operator: &mut Operator,
+    survey: &Survey,
+    session: &SessionSurvey,
+    args: &Options,
+) -> Result<()> {
     let search = Search {
         survey,
         lineage: session.lineage(),

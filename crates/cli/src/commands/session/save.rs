@@ -1,20 +1,20 @@
 //! `statite session save`.
 
-use std::path::PathBuf;
-use std::process::ExitCode;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use miette::{IntoDiagnostic, Result, ensure};
+use miette::{IntoDiagnostic, Result, WrapErr, ensure};
 use serde_json::json;
 use statite_admin::{Operator, Records, SessionSurvey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::State;
 use statite_protocol::{End, Facts, Index, Position, Saving};
 
+use super::many::{self, Action, MANY, Targets};
+use super::outcome::{Context, Outcome};
+use super::save_set::{EarlierSaves, SaveSet};
 use super::unlogged_save::UnloggedSave;
 use super::{disagreement, doubtful_bases, find};
-use crate::exit;
-use crate::operator_args::OperatorArgs;
 use crate::output::list;
 
 /// How long a session is given to log that it has been saved, or its hosts to store that.
@@ -42,38 +42,93 @@ the logs has cut the save short, or a base from beyond them could not be kept, o
 the session was closed meanwhile, or has not logged a save that it confirmed.
 
 Examples:
-  statite session save turbine-7 --out saved && statite replay saved --engine pulley"
+  statite session save turbine-7 --out saved && statite replay saved --engine pulley
+  statite session save --site north --out saves/monday"
 )]
+#[command(mut_arg("running", |it| it.visible_alias("app")))]
 pub struct Args {
-    session: String,
-    /// A directory that is new or empty. Only you will be able to read it
+    #[command(flatten)]
+    targets: Targets,
+    /// A directory that is new or empty. Only you will be able to read it. Of many sessions, each gets a directory in it
     #[arg(long, value_name = "DIRECTORY")]
     out: PathBuf,
     // It saves a session that has no source while a station is silent. There is no gain to measure. It is off because a
     // plain close could then delete inputs that the save lacks. Use it if the session will be closed only with --save or
     // --force. See journal/bugs/o2-documented-restore-loses-inputs.md.
     /// Save it although neither its source nor every station of its site can record that. If it runs on, close it only with --save
-    #[arg(long)]
+    #[arg(long, conflicts_with = MANY)]
     unrecorded: bool,
 }
 
-pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let mut session = find(operator, &args.session)?;
-    let (archive, was_open) = (Archive::at(&args.out), session.is_open());
+pub fn run(args: Args, operator: &mut Operator, context: &Context) -> Result<Outcome> {
+    if let Some(name) = &args.targets.session {
+        return save(name, &args.out, args.unrecorded, operator, context);
+    }
+    let failed = || format!("cannot use {}", args.out.display());
+    let set = (!args.targets.dry_run)
+        .then(|| SaveSet::open(&args.out))
+        .transpose()
+        .into_diagnostic()
+        .wrap_err_with(failed)?;
+    let action = SaveEach { earlier: EarlierSaves::read(&args.out), set };
+    let outcome = many::run(&args.targets, &action, operator, context.cluster_path)?;
+    if let Some(set) = action.set.filter(|_| outcome.is_success) {
+        set.finish().into_diagnostic().wrap_err_with(failed)?;
+    }
+    Ok(outcome)
+}
+
+struct SaveEach {
+    earlier: EarlierSaves,
+    /// `None` in a dry run.
+    set: Option<SaveSet>,
+}
+
+impl Action for SaveEach {
+    const DONE: &str = "saved";
+
+    fn reason_to_skip(&self, session: &SessionSurvey) -> Option<String> {
+        let since = self.earlier.since().filter(|_| self.earlier.has_whole_save_of(session.id()))?;
+        Some(format!("saved by an earlier run, at {since} or later"))
+    }
+
+    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<Outcome> {
+        let set = self.set.as_ref().expect("a dry run saves nothing");
+        let place = set.free_place_for(session);
+        let mut outcome = save(&session.id().to_string(), &place, false, operator, context)?;
+        // Among hundreds, nobody would read the warning that it may be old.
+        outcome.is_success &= outcome.json["confirmed"] == true;
+        outcome.json["directory"] = place.to_string_lossy().into();
+        if outcome.is_success {
+            set.add(session.id(), &place).into_diagnostic()?;
+        }
+        Ok(outcome)
+    }
+}
+
+fn save(
+    name: &str,
+    directory: &Path,
+    unrecorded: bool,
+    operator: &mut Operator,
+    out: &Context,
+) -> Result<Outcome> {
+    let mut session = find(operator, name)?;
+    let (archive, was_open) = (Archive::at(directory), session.is_open());
     archive.check_directory().into_diagnostic()?;
     // A close may come while this copies, or after it has been cut short.
-    let unlogged = UnloggedSave::of(session.id(), out.cluster_path());
+    let unlogged = UnloggedSave::of(session.id(), out.cluster_path);
     let recorded = unlogged.record();
     let records = announce(operator, &mut session);
     ensure!(
-        records.silent().is_empty() || args.unrecorded,
+        records.silent().is_empty() || unrecorded,
         "no source can log this save, and not every station answers ({}). If the session runs on, a plain close could \
          delete inputs that the save lacks. Start or revoke those stations; or give --unrecorded",
         list(records.silent())
     );
     let Saved { host, base, through, confirmed, is_last, short_of, .. } =
         archive.save(operator, &session).into_diagnostic()?;
-    let (name, id) = (&args.session, session.id().to_string());
+    let id = session.id().to_string();
     let mut text =
         format!("Saved {name} ({id}): the base at {base} and the log through {through}, from {host}");
     if let Some(end) = short_of {
@@ -87,7 +142,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     }
     let (mut kept, mut keeps_all) = (Vec::new(), true);
     for (host, base) in session.doubtful_bases().into_iter().filter(|_| !confirmed) {
-        match doubtful_bases::keep(operator, &session, base, &args.out, out.cluster_path()) {
+        match doubtful_bases::keep(operator, &session, base, directory, out.cluster_path) {
             Ok(directory) => kept.push(directory),
             Err(error) => {
                 text += &format!("\nThe base at {base} on {host} could not be saved: {error}");
@@ -98,12 +153,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     kept.iter().for_each(|directory| text += &format!("\n{}", doubtful_bases::explain(directory)));
     let disputed = archive.disagreement().into_diagnostic()?;
     for host in disputed.iter().flat_map(|it| disagreement::other_hosts(&session, it)) {
-        match disagreement::keep(operator, &session, host, &args.out) {
+        match disagreement::keep(operator, &session, host, directory) {
             Ok(directory) => kept.push(directory),
             Err(error) => text += &format!("\nThe state of {host} could not be saved: {error}"),
         }
     }
-    if let Some(states) = disagreement::explain(&args.out) {
+    if let Some(states) = disagreement::explain(directory) {
         text +=
             &format!("\n{states}\n{CHOOSE_A_STATE}. If the session serves again, make a new save instead.");
     }
@@ -129,17 +184,15 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             text += &format!("\n{UNLOGGED}, since no record can be kept here either: {error}")
         }
     }
-    out.print(
-        json!({
+    let json = json!({
             "id": id, "host": host, "base": base, "through": through.index, "confirmed": confirmed, "logged": is_logged,
             "diverged": Vec::from_iter(disputed.iter().flat_map(|it| &it.objectors)),
             "left_out": beyond_the_recovery(&session, Some(through)),
             "short_of": short_of.map(|end| end.index), "other_saves": Vec::from_iter(kept.iter().map(|it| it.to_string_lossy())),
-        }),
-        &text,
-    );
+    });
     let is_known = is_logged || (!confirmed && (is_remembered || recorded.is_ok()));
-    Ok(exit::verdict(is_known && keeps_all && short_of.is_none() && !is_overtaken && disputed.is_none()))
+    let is_success = is_known && keeps_all && short_of.is_none() && !is_overtaken && disputed.is_none();
+    Ok(Outcome { json, text, is_success })
 }
 
 /// From now on a close keeps all that the session has, until it is told how far this save goes.

@@ -1,15 +1,18 @@
 //! `statite session upgrade`.
 
-use std::process::ExitCode;
 use std::time::Duration;
 
+use bytes::Bytes;
 use miette::{IntoDiagnostic, Result};
 use serde_json::json;
-use statite_admin::{Operator, Upgraded};
+use statite_admin::{AssetSource, Operator, SessionSurvey, Survey, Upgraded};
+use statite_membrane::Bundle;
+use statite_protocol::SessionId;
 
+use super::close::has_stopped;
 use super::create::find_bundle;
-use crate::exit;
-use crate::operator_args::OperatorArgs;
+use super::many::{self, Action, App, Targets};
+use super::outcome::{Context, Outcome};
 use crate::output::printable;
 
 /// Move a running session to a new version of its app
@@ -19,17 +22,20 @@ use crate::output::printable;
 /// too, and stays suspended until it is resumed.
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 unless the new version is known to run. It is safe to repeat.
+Of many sessions, it takes only those whose app has the same name as the new version, unless --running names another.
 
 Examples:
   statite session upgrade turbine-7 --app my-app
-  statite session upgrade turbine-7 --app $HASH && statite session resume turbine-7")]
+  statite session upgrade turbine-7 --app $HASH && statite session resume turbine-7
+  statite session upgrade --site north --app my-app && statite session upgrade --all --app my-app")]
 pub struct Args {
-    session: String,
+    #[command(flatten)]
+    targets: Targets,
     /// The new version's directory, or the hash that `statite deploy` printed
     #[arg(long, default_value = ".")]
     app: String,
     /// Go ahead even if the app has not finished with some inputs. They are reported as failed, although the new version
-    /// may have some or all of their work. An unfinished start or joining is abandoned
+    /// may have some or all of their work
     #[arg(long)]
     fail_unfinished: bool,
     /// How long to wait for the outcome
@@ -37,14 +43,61 @@ pub struct Args {
     wait: Duration,
 }
 
-pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    let (survey, wait) = operator.survey_within(&args.session, args.wait).into_diagnostic()?;
-    let (name, id) = (&args.session, survey.find(&args.session).into_diagnostic()?.id());
-    let bundle = find_bundle(operator, &survey, &args.app)?;
-    let hash = blake3::hash(&bundle).to_string();
-    let outcome = match args.fail_unfinished {
-        true => operator.upgrade_failing_inputs(id, &bundle, wait),
-        false => operator.upgrade(id, &bundle, wait),
+pub fn run(mut args: Args, operator: &mut Operator, context: &Context) -> Result<Outcome> {
+    if let Some(name) = &args.targets.session {
+        let (survey, wait) = operator.survey_within(name, args.wait).into_diagnostic()?;
+        let session = survey.find(name).into_diagnostic()?;
+        operator.look_first_at(&session);
+        return upgrade(
+            &Upgrade { wait, ..Upgrade::new(&args, operator, &survey)? },
+            operator,
+            name,
+            session.id(),
+        );
+    }
+    let survey = operator.survey().into_diagnostic()?;
+    let upgrade = Upgrade::new(&args, operator, &survey)?;
+    let name = Bundle::decode(upgrade.bundle.clone()).into_diagnostic()?.manifest().name.clone();
+    args.targets.running.get_or_insert(App::Named(name));
+    many::run(&args.targets, &upgrade, operator, context.cluster_path)
+}
+
+struct Upgrade {
+    bundle: Bytes,
+    hash: blake3::Hash,
+    assets: AssetSource,
+    fail_unfinished: bool,
+    wait: Duration,
+}
+
+impl Upgrade {
+    fn new(args: &Args, operator: &mut Operator, survey: &Survey) -> Result<Self> {
+        let bundle = find_bundle(operator, survey, &args.app)?;
+        let (hash, assets) = (blake3::hash(&bundle), operator.assets.clone());
+        Ok(Self { bundle, hash, assets, fail_unfinished: args.fail_unfinished, wait: args.wait })
+    }
+}
+
+impl Action for Upgrade {
+    const DONE: &str = "upgraded";
+
+    fn reason_to_skip(&self, session: &SessionSurvey) -> Option<String> {
+        let runs_it = self.hash == session.status().bundle && session.status().is_version_settled;
+        (runs_it.then(|| "on that version already".into())).or(has_stopped(session).then(|| "closing".into()))
+    }
+
+    fn take(&self, operator: &mut Operator, session: &SessionSurvey, _: &Context) -> Result<Outcome> {
+        operator.assets = self.assets.clone();
+        operator.look_first_at(session);
+        upgrade(self, operator, &session.id().to_string(), session.id())
+    }
+}
+
+fn upgrade(upgrade: &Upgrade, operator: &mut Operator, name: &str, id: SessionId) -> Result<Outcome> {
+    let hash = upgrade.hash.to_string();
+    let outcome = match upgrade.fail_unfinished {
+        true => operator.upgrade_failing_inputs(id, &upgrade.bundle, upgrade.wait),
+        false => operator.upgrade(id, &upgrade.bundle, upgrade.wait),
     };
     let (upgraded, why, text) = match outcome.into_diagnostic()? {
         Upgraded::Done => (Some(true), None, format!("{name} now runs {hash}")),
@@ -61,6 +114,6 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             ),
         ),
     };
-    out.print(json!({ "id": id.to_string(), "app": hash, "upgraded": upgraded, "why": why }), &text);
-    Ok(exit::verdict(upgraded == Some(true)))
+    let json = json!({ "id": id.to_string(), "app": hash, "upgraded": upgraded, "why": why });
+    Ok(Outcome { json, text, is_success: upgraded == Some(true) })
 }

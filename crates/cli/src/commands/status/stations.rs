@@ -23,8 +23,8 @@ pub struct Stations {
 #[derive(Serialize)]
 pub struct Row {
     #[serde(rename = "station")]
-    id: StationId,
-    state: State,
+    pub id: StationId,
+    pub state: State,
     /// Of the configuration.
     version: Option<u64>,
     #[serde(flatten)]
@@ -46,7 +46,7 @@ struct Link {
 
 #[derive(PartialEq, Serialize)]
 #[serde(rename_all = "kebab-case")]
-enum State {
+pub enum State {
     Up,
     Damaged,
     Refilling,

@@ -5,14 +5,14 @@ use statite_admin::{Call, Operator, OperatorError, Reply, SessionSurvey};
 use statite_protocol::Position;
 use statite_protocol::wire::{Request, Response, Resume, SessionStatus, State};
 
-use super::{Args, awaits_confirmation, describe};
+use super::{Options, awaits_confirmation, describe};
 
 /// Repeats the request until some source says that its outcome is committed and noted.
 pub fn end_suspension(
     operator: &mut Operator,
     session: &mut SessionSurvey,
     position: Position,
-    args: &Args,
+    args: &Options,
 ) -> Result<()> {
     let request = Request::EndSuspension { session: session.id(), position, drops_event: args.drop_event };
     let outcome = operator.within(args.wait, |operator| ask_source(operator, session, request.clone()));
@@ -61,7 +61,7 @@ pub fn ask_until_changed(
     operator: &mut Operator,
     mut session: SessionSurvey,
     resume: &Resume,
-    args: &Args,
+    args: &Options,
 ) -> Result<SessionSurvey> {
     let was_unconfirmed = awaits_confirmation(&session);
     let is_same_halt = |now: &SessionSurvey| was_unconfirmed && awaits_confirmation(now);
@@ -87,7 +87,7 @@ pub fn await_note(
     operator: &mut Operator,
     session: &mut SessionSurvey,
     late_acceptance: Option<&Resume>,
-    args: &Args,
+    args: &Options,
 ) -> Result<()> {
     let mut through = None;
     let outcome = operator.within(args.wait, |operator| {

@@ -1,0 +1,118 @@
+//! Which sessions a command is for.
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::str::FromStr;
+
+use miette::{IntoDiagnostic, Result};
+use statite_admin::{Operator, SessionSurvey};
+use statite_membrane::Bundle;
+use statite_protocol::wire::Wanted;
+use statite_protocol::{BundleHash, SiteName};
+
+use crate::cluster_files::choose_site;
+use crate::commands::session::close::has_closed;
+use crate::output::printable;
+
+/// The arguments that choose many sessions. A flag that accepts a risk to one session conflicts with it.
+pub const MANY: &str = "many";
+
+#[derive(Clone, clap::Args)]
+#[command(group = clap::ArgGroup::new(MANY).args(["all", "site", "running"]).multiple(true))]
+pub struct Targets {
+    /// One session's name or id
+    #[arg(required_unless_present = MANY, conflicts_with_all = [MANY, "parallel", "keep_going", "dry_run"])]
+    pub session: Option<String>,
+    /// Every open session
+    #[arg(long, help_heading = HEADING)]
+    all: bool,
+    /// The open sessions at this site. It may be given several times
+    #[arg(long, value_name = "NAME", help_heading = HEADING)]
+    site: Vec<String>,
+    /// The open sessions of this app. Give the name in its manifest, or the hash of one version
+    #[arg(long, value_name = "APP", help_heading = HEADING)]
+    pub running: Option<App>,
+    /// The most sessions to work on at once
+    #[arg(long, default_value_t = 32, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=128), help_heading = HEADING)]
+    pub parallel: u16,
+    // It gets past a session that fails every time. There is no gain to measure. It is off because a failure often has
+    // a cause that would hit the other sessions too. Use it once the failure is understood. See journal/many-sessions.md.
+    /// Go on with the other sessions after one has failed
+    #[arg(long, help_heading = HEADING)]
+    pub keep_going: bool,
+    /// Only list the sessions that would be worked on
+    #[arg(long, help_heading = HEADING)]
+    pub dry_run: bool,
+}
+
+const HEADING: &str = "Many sessions";
+
+#[derive(Clone)]
+pub enum App {
+    Named(String),
+    Version(BundleHash),
+}
+
+impl FromStr for App {
+    type Err = std::convert::Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(blake3::Hash::from_hex(text)
+            .map_or_else(|_| Self::Named(text.into()), |it| Self::Version(it.into())))
+    }
+}
+
+pub struct Selection {
+    pub sessions: Vec<SessionSurvey>,
+    /// Each says why some session may be meant, and is not among those.
+    pub doubts: Vec<String>,
+}
+
+impl Targets {
+    pub fn select(&self, operator: &mut Operator) -> Result<Selection> {
+        let mut survey = operator.survey().into_diagnostic()?;
+        let sites = self.site.iter().map(|name| Ok(choose_site(&operator.cluster().sky, Some(name))?.1));
+        let sites = sites.collect::<Result<Vec<_>>>()?;
+        operator.consult_stations(&mut survey, &Wanted::Open);
+        let is_at_site = |site: SiteName| sites.is_empty() || sites.contains(&site);
+
+        let gaps = survey.gaps.iter().filter(|gap| is_at_site(gap.site));
+        let mut doubts = Vec::from_iter(gaps.map(|gap| format!("Some sessions may have been missed: {gap}")));
+        for it in survey.unheld().into_iter().filter(|it| is_at_site(it.site) && !it.is_unstarted) {
+            doubts.push(format!(
+                "{} is {}, and waits for {}",
+                printable(&it.name),
+                it.state_name(),
+                it.waits_for()
+            ));
+        }
+        let (mut sessions, mut names) = (survey.sessions(), BTreeMap::new());
+        sessions.retain(|it| is_at_site(it.status().site) && !has_closed(&survey, it));
+        sessions.retain(|session| {
+            self.runs_the_app(operator, session, &mut names).unwrap_or_else(|| {
+                doubts.push(format!("No host says which app {} runs", printable(&session.status().name)));
+                false
+            })
+        });
+        Ok(Selection { sessions, doubts })
+    }
+
+    fn runs_the_app(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        names: &mut BTreeMap<BundleHash, String>,
+    ) -> Option<bool> {
+        let version = session.status().bundle;
+        match &self.running {
+            None => Some(true),
+            Some(App::Version(wanted)) => Some(*wanted == version),
+            Some(App::Named(wanted)) => {
+                if let Entry::Vacant(entry) = names.entry(version) {
+                    let bundle = operator.download(&mut session.processes(), version).ok()?;
+                    entry.insert(Bundle::decode(bundle).ok()?.manifest().name.clone());
+                }
+                Some(names[&version] == *wanted)
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Commands on many sessions.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::fleet::{Fleet, eventually};
+use crate::service::Service;
+use crate::upgrades::BROKEN;
+
+/// Done, skipped, failed and untried.
+fn totals(report: &Value) -> [u64; 4] {
+    ["done", "skipped", "failed", "untried"].map(|it| report[it].as_u64().unwrap())
+}
+
+impl Fleet {
+    /// Runs a command again until it succeeds, as an operator would, and returns what it said last.
+    #[track_caller]
+    fn carry_through(&self, line: &str) -> Value {
+        let mut report = Value::Null;
+        eventually(line, || {
+            let (status, said) = self.report(line);
+            report = said;
+            status == Some(0)
+        });
+        report
+    }
+
+    fn report(&self, line: &str) -> (Option<i32>, Value) {
+        let output = self.command(&format!("{line} --json")).output().unwrap();
+        eprintln!("statite {line}\n{}", String::from_utf8_lossy(&output.stderr));
+        (output.status.code(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+    }
+}
+
+#[test]
+fn an_apps_sessions_are_upgraded_resumed_saved_and_closed_together() {
+    let (fleet, service) = (Fleet::start(), Service::start());
+    let [first, ..] = [1, 2, BROKEN].map(|version| fleet.write_version(version, &service));
+    let clients = ["a", "b", "../c"].map(|name| {
+        fleet.json(&format!("session create {name} --app v1"));
+        fleet.client(name, 0)
+    });
+    let other = fleet.client(&fleet.create_probe("other", &service), 0);
+    clients.iter().for_each(|client| assert_eq!(client.ask(".").count, 1));
+    (0..3).for_each(|_| _ = clients[1].0.send("T").unwrap());
+    fleet.await_state("b", "suspended");
+
+    assert_eq!(
+        totals(&fleet.carry_through(&format!("session close --running {first} --dry-run"))),
+        [0, 0, 0, 3]
+    );
+    for (flag, expected) in [("--parallel=8", [0, 0, 1, 2]), ("--keep-going", [0, 0, 3, 0])] {
+        let (status, report) = fleet.report(&format!("session upgrade --all --app v{BROKEN} {flag}"));
+        assert_eq!((status, totals(&report)), (Some(1), expected));
+    }
+    fleet.json("session upgrade a --app v2");
+    fleet.carry_through("session upgrade --site farm --app v2");
+    eventually("nothing is left", || {
+        totals(&fleet.carry_through("session upgrade --all --app v2")) == [0, 3, 0, 0]
+    });
+    fleet.carry_through("session resume --app versions");
+    for client in &clients {
+        let answer = client.ask(".");
+        assert_eq!((answer.count, answer.last_answer), (2, 2));
+    }
+
+    fleet.carry_through("session save --app versions --out saves");
+    assert!(fleet.failure(2, "session save --app versions --out saves").contains("choose a new directory"));
+    // As a run leaves it that was cut short, if one of its saves has been damaged since.
+    let index = fs::read_to_string(fleet.path("saves/index.tsv")).unwrap();
+    fs::rename(fleet.path("saves/index.tsv"), fleet.path("saves/unfinished.tsv")).unwrap();
+    let damaged = index.split('\t').nth(1).unwrap();
+    fs::write(fleet.path(&format!("saves/{damaged}/state.base")), "").unwrap();
+    assert!(totals(&fleet.carry_through("session save --app versions --out saves"))[1] >= 2);
+    let index = fs::read_to_string(fleet.path("saves/index.tsv")).unwrap();
+    let newest = index.lines().last().unwrap().split('\t').nth(1).unwrap();
+    assert!(newest != damaged && newest.split('.').next() == damaged.split('.').next(), "{index}");
+    fleet.json(&format!("replay saves/{newest}"));
+
+    assert_eq!(clients[2].ask(".").count, 3);
+    fleet.carry_through("session close --app versions --save last");
+    let mut saves = Vec::from_iter(fs::read_dir(fleet.path("last")).unwrap().map(|it| it.unwrap().path()));
+    saves.sort();
+    assert_eq!(saves.len(), 3);
+    fleet.carry_through(&format!("session restore again --from {}", saves[0].display()));
+    assert_eq!([fleet.client("again", 0).ask(".").count, other.ask(".").count], [4, 1]);
+
+    for line in [
+        "close",
+        "close --all --force",
+        "close other --all",
+        "resume --all --accept-loss",
+        "close --site moon",
+    ] {
+        fleet.failure(2, &format!("session {line}"));
+    }
+}
