@@ -36,3 +36,13 @@ def two_are_down_and_one_is_empty():
 @case("O28")
 def control():
     check(["0.1", "1.1"])
+
+
+@case("O28")
+def dead_hosts_that_hold_nothing() -> None:
+    cluster = Cluster(5)
+    session, _ = cluster.serve("job", apps.probe())
+    cluster.kill(*(host for host in cluster.hosts if host not in cluster.members(session)))
+    need(len(cluster.processes) == 4, "the session has more than three members")
+    status = cluster.attempt("status")
+    demand(status.status == 0, f"dead hosts of which stations know all fail status: {status.text}")

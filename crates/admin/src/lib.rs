@@ -17,6 +17,7 @@ mod records;
 mod rejections;
 mod removal;
 mod restore;
+mod shortcut;
 mod stations;
 mod stranding;
 mod survey;
@@ -32,7 +33,7 @@ use statite_cluster::{Cluster, LayoutOrigin};
 use statite_net::{
     BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection, Shared, StationId,
 };
-use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus, State};
+use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
 use statite_protocol::{HostId, SessionId};
 
 pub use self::bundles::AssetSource;
@@ -202,16 +203,6 @@ impl Operator {
         self.last_seen = Some(session.clone());
     }
 
-    /// Stations note the commits of only one crew, so no other host can have a better answer than a source that serves.
-    fn serving_source(&mut self, session: SessionId) -> Option<(HostId, SessionStatus)> {
-        let before = self.last_seen.take_if(|it| it.id() == session)?;
-        let now = self.resurvey(&before);
-        self.last_seen = now.clone().or(Some(before));
-        let now = now.filter(|it| it.status().has_lease && it.state() == Some(&State::Serving))?;
-        self.cell = now.cell;
-        Some((now.source()?, now.status().clone()))
-    }
-
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
@@ -241,8 +232,9 @@ impl Operator {
     /// Finds a session's source, which is in range of some site unless the session is in trouble.
     /// Its cell becomes the current one.
     pub fn source_of(&mut self, session: SessionId) -> Result<(HostId, SessionStatus), OperatorError> {
-        if let Some(found) = self.serving_source(session) {
-            return Ok(found);
+        let holders = self.last_seen.as_ref().filter(|it| it.id() == session).map(SessionSurvey::processes);
+        if let Some(served) = holders.and_then(|holders| self.served_on(&holders, session)) {
+            return Ok(self.last_seen.insert(served).holders[0].clone());
         }
         let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|w| w.host).collect();

@@ -133,10 +133,15 @@ impl Operator {
     /// Adds what stations know of the wanted sessions to a survey, and where some may be that nobody has shown.
     pub fn consult_stations(&mut self, survey: &mut Survey, wanted: &Wanted) {
         self.within(STARTING_TIME, |operator| {
-            let records = operator.add_records(survey, wanted.clone());
-            survey.gaps = operator.gaps(survey, &records);
+            operator.add_records_and_gaps(survey, wanted.clone());
             survey.gaps.is_empty().then_some(())
         });
+    }
+
+    /// The same, without waiting for stations that have just started.
+    pub fn add_records_and_gaps(&mut self, survey: &mut Survey, wanted: Wanted) {
+        let records = self.add_records(survey, wanted);
+        survey.gaps = self.gaps(survey, &records);
     }
 
     /// Adds what stations know of the wanted sessions to a survey, without waiting for any to be refilled.

@@ -28,7 +28,7 @@ use crate::output::{list, mib};
 /// Show every host and station, and whether every session is serving
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exits with 1 if an open session is not serving or has a stuck call to its service, or if enough hosts are down to hide one.
+    after_help = "Exits with 1 if an open session is not serving or has a stuck call to its service, or if silent hosts may hold one of which no station knows.
 
 Examples:
   statite status
@@ -62,7 +62,7 @@ pub struct Row<'a> {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut operator = args.operator.connect()?;
     let mut survey = operator.survey().into_diagnostic()?;
-    operator.add_records(&mut survey, Wanted::Open);
+    operator.add_records_and_gaps(&mut survey, Wanted::Open);
     let unheld: Vec<_> = survey.unheld().into_iter().filter(|it| !it.is_unstarted).collect();
     let versions = Versions::ask(&mut operator, &survey.answering_in(None));
     let stations = Stations::ask(&mut operator);
@@ -93,7 +93,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         open.len() - unserved.len(),
         open.len() + unheld.len()
     );
-    let hiding = cells_that_may_hide_a_crew(&rows, &operator.cluster().file);
+    let mut hiding = cells_that_may_hide_a_crew(&rows, &operator.cluster().file);
+    // Dead satellites are normal, and hide nothing that stations know of.
+    hiding.retain(|cell, _| survey.gaps.iter().flat_map(|gap| &gap.hosts).any(|it| it.cell == *cell));
     for (cell, down) in &hiding {
         text += &format!(
             "\n{down} hosts of cell {cell} do not answer, and may hold sessions that are not counted; start, \

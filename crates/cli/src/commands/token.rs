@@ -15,6 +15,8 @@ use crate::lifetime::Lifetime;
 
 /// How many hosts are asked, and for how long. The second round is only for when none answers in the first.
 const ROUNDS: [(usize, Duration); 2] = [(8, Duration::from_millis(500)), (128, Duration::from_secs(3))];
+/// Some hosts of a large sky are always dead, so the last of a round are not waited for.
+const ENOUGH: usize = 6;
 
 /// Print a token that opens one session as one client. Another for the same client renews it
 #[derive(clap::Args)]
@@ -68,7 +70,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (Ok(session), Some(site), Some(cell)) => (session, site, cell),
         _ => {
             let advice = "cannot find the session; with its whole id, --site and --cell, no host is asked";
-            let (id, site, cell) = match operator.find(&args.session) {
+            let (id, site, cell) = match operator.find_for_reading(&args.session) {
                 Err(OperatorError::Name(NameError::Unheld(it)))
                     if let Some(cell) = it.cell.or(cell).filter(|_| !it.is_unstarted) =>
                 {
@@ -98,8 +100,7 @@ fn catch_up_briefly(operator: &mut Operator) {
     for (count, time) in ROUNDS {
         operator.timeout = time;
         let hosts: Vec<_> = by_urgency(operator.cluster()).into_iter().take(count).collect();
-        let answers = hosts.iter().zip(operator.info_of(&hosts));
-        let answering: Vec<_> = answers.filter_map(|(&host, info)| info.ok().map(|_| host)).collect();
+        let answering = operator.first_to_answer(&hosts, ENOUGH);
         if !answering.is_empty() {
             operator.timeout = usual;
             operator.catch_up_with(&answering);
