@@ -14,7 +14,7 @@ It fails while two hosts of one cell are silent or faulty, and says that they ma
 Hosts that the sky has put out of reach do not count either, since most of a large sky always is. A session whose whole crew has flown out of reach is [T6](t6-refused-for-good.md).
 
 ## Cost
-`status` also fails when two idle hosts of a cell are down, until they are started, removed or revoked.
+`status` also fails when two idle hosts of a cell are down, until they are started, removed or revoked. Since there are stations, it does so only if none can speak for those hosts (`dead_hosts_that_hold_nothing`).
 
 ## Tests
 The first case, which failed with "the client is refused, and status exits with 0".

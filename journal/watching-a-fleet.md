@@ -1,8 +1,7 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Watching a fleet
 
-Stations export the metrics that say whether a site is being served, and `statite console` shows what `statite status` knows.
+`statite console` shows what `statite status` knows. It was first built for `b38d524f`, which [was never released](unreleased/README.md), and the figures here are from that build.
+**Stations' metrics and their timing of the pause have not been brought back,** so today's page has neither headsets nor pauses. It has apps' versions and builds instead.
 
 ## The problem
 

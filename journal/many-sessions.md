@@ -1,14 +1,12 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Commands on many sessions
 
-600 sessions cannot be upgraded by hand, and a shell loop neither stops well nor knows what it has missed. [sessions.md](../../docs/sessions.md) describes the commands.
+600 sessions cannot be upgraded by hand, and a shell loop neither stops well nor knows what it has missed. [sessions.md](../docs/sessions.md) describes the commands.
 
 ## Choices
 
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
-| What runs for each session | The function that the command on one session and the API call | A faster path for many | Saves and closes are full of rules against loss |
+| What runs for each session | The function that the command on one session calls | A faster path for many | Saves and closes are full of rules against loss |
 | How a second run carries on | It asks the sessions what is left | A file of progress, or a controller in the cluster | That works from any machine, and also finds sessions that were created meanwhile |
 | How fast it starts | One alone, and one more at once for each that ends | All 32 at once, or fixed batches | A bad version hits one session, and no slow one holds up a batch |
 | What limits it | 256 MiB of state at a time on each host | One session for each site | Neighbouring sites share hosts, and small sessions need not wait |
@@ -17,7 +15,23 @@
 Only saves need a record, since a session does not know where it was saved. A rerun that skipped every whole save in the directory would make a nightly job do nothing after its first night.
 So a finished directory is refused, an unfinished one counts for six hours, and each save that is skipped is verified first.
 
-## Times
+## What changed when it was brought back
+
+It was first built for `b38d524f`, which [was never released](unreleased/README.md). That build found sessions by [a survey that grows](unreleased/finding-sessions.md), whose rules predate several fixes (O909, O911).
+Today's saves, closes and resumptions assume that every host was asked, so they still ask every host, for each session. Only these take a shorter way, in `admin/src/shortcut.rs`:
+
+| Command | Asks | Falls back to every host unless |
+|---|---|---|
+| `token` | The stations, and then the crew that they name | Every station answers and has its records, they know one such session, and its source serves with a lease |
+| `upgrade`, each time that it polls | The session's last known holders | One of them serves with a lease |
+
+`status` used to fail while any two hosts of a cell were down, which at 1,600 is always. It now fails only if `session list` would doubt those hosts too.
+
+Showing the loss of a recovery counts as the operator's having seen it (O907). So `resume` on many sessions stops before that, and asks for the session to be resumed by itself.
+
+A trial of 400 hosts on three cores of a busy machine never came up: the hosts used all of those cores while idle, and commands reached none. The constellation needs a whole machine.
+
+## Times of `b38d524f`
 
 From `benches/constellation/run.py`, with 3% of the hosts dead, and sessions of 64 KiB spread unevenly over 40 sites. Each column is one run. Where there are two figures they are the median and the worst.
 After the creates, the upgrade and the drain, every session is sent an input and must count all earlier ones. None was wrong.
