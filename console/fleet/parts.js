@@ -28,7 +28,8 @@ function byBuild({ hosts, sites }) {
   const groups = new Map();
   for (const { build, protocol, name } of named.filter((it) => it.build != null)) {
     const key = `${build} (protocol ${protocol})`;
-    groups.get(key)?.push(name) ?? groups.set(key, [name]);
+    if (!groups.has(key)) groups.set(key, []);
+    groups.get(key)?.push(name);
   }
   return [...groups].sort(([, one], [, other]) => other.length - one.length);
 }

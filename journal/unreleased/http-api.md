@@ -47,7 +47,7 @@ It costs 18 bytes in a record that is written anyway. Attempts that race meet at
 It is generated from the table that dispatches requests, and from the types that are parsed and sent, so it cannot drift. The cases use openapi-python-client, which raises on any status that the description lacks.
 It installs in seconds and runs in the cases' own language. OpenAPI Generator would have needed Java.
 
-[many-sessions.md](many-sessions.md) has the times.
+[many-sessions.md](../many-sessions.md) has the times.
 
 ## Left alone
 

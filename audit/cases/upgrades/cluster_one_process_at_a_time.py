@@ -4,6 +4,7 @@ Version 7 changes a message and a stored record, and only a binary that `cargo t
 if `STATITE_TEST_BUILD` is 7, and otherwise fails to decode what is new. `STATITE_6` names another binary for build 6.
 """
 
+import itertools
 import json
 import os
 import signal
@@ -34,7 +35,8 @@ class Upgrade:
 
     def operate(self, build: int, *words: object) -> subprocess.CompletedProcess[str]:
         environment = os.environ | (BUILD_7 if build == 7 else {})
-        return subprocess.run([self.binaries[build], *map(str, words)], env=environment, capture_output=True, text=True, check=False)
+        command = [self.binaries[build], *map(str, words)]
+        return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
     def command(self, *words: object, build: int = 7) -> tuple[int, str]:
         done = self.operate(build, *words, "--cluster", self.cluster.file)
@@ -54,7 +56,7 @@ class Upgrade:
             return all(len(each) >= 3 for each in based) and [row["state"] for row in status.get("stations", [])] == ["up", "up"]
 
         wait_for(is_whole, "whole crews and stations", every=0.1)
-        for client in sum(self.clients.values(), []):
+        for client in itertools.chain(*self.clients.values()):
             demand(client.is_served(10), f"a client is not served: {client}")
 
     def stop(self, name: int | str) -> None:

@@ -248,7 +248,7 @@ fn record_close_of_deleted(operator: &mut Operator, id: SessionId) -> Vec<Statio
 
 /// Stations have a close just before the log does, and for good. Old disks can show such a session as open.
 pub fn has_closed(survey: &Survey, session: &SessionSurvey) -> bool {
-    !survey.holds_its_name(session) && !(session.is_open() && has_stopped(session))
+    !(survey.holds_its_name(session) || (session.is_open() && has_stopped(session)))
 }
 
 /// It takes no more inputs.
