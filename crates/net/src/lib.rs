@@ -39,6 +39,7 @@ mod lanes;
 mod lasting_key;
 mod link;
 mod merge;
+mod own_packets;
 mod packing;
 mod parcels;
 mod rejection;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, Dir, StreamId};
 use statite_sky::{ProcessId, StationId};
 
@@ -16,6 +16,7 @@ use crate::flows::Flows;
 use crate::fragments::{self, LEAST_DATAGRAM_ROOM, Reassembly};
 use crate::lanes::{Deframer, Lane, Malformed, Queue};
 use crate::merge::Merge;
+use crate::own_packets::{OwnPackets, Path};
 use crate::packing::Pieces;
 use crate::parcels::Parcels;
 use crate::socket::Socket;
@@ -41,6 +42,8 @@ pub struct PathStats {
     pub packet_size: u16,
     pub sent_packets: u64,
     pub sent_bytes: u64,
+    /// Packets that left beside QUIC, and so are not in the two counts above.
+    pub own_packets: u64,
     pub lost_packets: u64,
     pub lost_bytes: u64,
     /// The parts of messages that have been sent or received. Each fits a packet.
@@ -95,6 +98,12 @@ pub(crate) struct Link {
     pub check_address_at: Instant,
     /// Whether it is on the endpoint's list for the next flush.
     pub dirty: bool,
+    /// False if that flush has only our own packets to see to.
+    pub needs_quic: bool,
+    /// When QUIC next needs a flush, as of its last.
+    pub quic_deadline: Option<Instant>,
+    pub pinged_at: Instant,
+    pub own: Option<Box<OwnPackets>>,
     /// Until then it sends nothing unless it has a message.
     pub quiet_until: Instant,
     pub flows: Flows,
@@ -141,6 +150,10 @@ impl Link {
             has_outlived_replacement: false,
             check_address_at: now,
             dirty: false,
+            needs_quic: false,
+            quic_deadline: None,
+            pinged_at: now,
+            own: None,
             quiet_until: now,
             flows: Flows::default(),
             parcels: None,
@@ -205,12 +218,46 @@ impl Link {
         let mut stream = self.quic.recv_stream(id);
         let mut chunks = stream.read(true).map_err(|_| Malformed)?;
         while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
-            deframer.feed(chunk.bytes, |lane, message| {
-                let deliver = |bytes| events.push(Event::Message { from, lane, bytes });
-                merge_of(&mut self.merges, lane).on_message(message, deliver);
-            })?;
+            deframer.feed(chunk.bytes, deliver_to(events, from, &mut self.merges))?;
         }
         Ok(())
+    }
+
+    /// Its datagrams are left for [`next_datagram`](Self::next_datagram).
+    pub fn receive_own_packet(&mut self, packet: BytesMut, now: Instant, events: &mut Vec<Event>) {
+        if let (Some(own), Stage::Open(from)) = (&mut self.own, self.stage) {
+            let first = events.len();
+            own.receive(&self.quic, packet, now, deliver_to(events, from, &mut self.merges));
+            self.used |= events.len() > first;
+        }
+    }
+
+    /// Returns whether any left.
+    pub fn transmit_own_packets(&mut self, socket: &mut Socket, now: Instant) -> bool {
+        let (Some(own), quic) = (&mut self.own, &self.quic) else { return false };
+        own.transmit(quic, now, |packets, size| {
+            socket.send_packets(packets, size, quic.remote_address(), quic.local_ip())
+        })
+    }
+
+    /// Has QUIC find out whether the peer is still there. Our own packets pause if it has found another size for packets.
+    pub fn ping(&mut self, now: Instant) {
+        self.quic.ping();
+        self.ack_state.expect_answer();
+        (self.urgent, self.pinged_at) = (true, now);
+        if let Some(own) = self.own.as_mut().filter(|it| it.packet_size() != self.quic.current_mtu()) {
+            own.pause(now);
+        }
+    }
+
+    pub fn measure(quic: &Connection) -> Path {
+        let path = quic.stats().path;
+        Path {
+            packet_size: path.current_mtu,
+            min_rtt: path.min_rtt,
+            window: path.cwnd,
+            lost_packets: path.lost_packets,
+        }
     }
 
     pub fn envelope_keys(&mut self) -> Option<&EnvelopeKeys> {
@@ -232,6 +279,9 @@ impl Link {
 
     /// Returns whether all of `message` was taken. Only a shared connection has other slots than its own.
     pub fn send_datagram_as(&mut self, slot: Slot, message: &[u8]) -> bool {
+        if self.send_datagram_in_own_packets(slot, message) {
+            return true;
+        }
         let mut datagrams = self.quic.datagrams();
         let Some(room) = datagrams.max_size().filter(|room| *room >= LEAST_DATAGRAM_ROOM) else {
             return false;
@@ -258,10 +308,31 @@ impl Link {
         taken
     }
 
+    /// Once QUIC has a datagram for this flush, later ones follow it there, so that they keep their order.
+    fn send_datagram_in_own_packets(&mut self, slot: Slot, message: &[u8]) -> bool {
+        let Some(own) = self.own.as_mut().filter(|it| !self.urgent && it.takes(message.len())) else {
+            return false;
+        };
+        let room = own.room();
+        if let Some(shared) = &mut self.shared {
+            shared.packer.push(slot, message, room, 1, |full| own.push_datagram([&[], &full]));
+        } else if message.len() < room {
+            own.push_datagram([&[fragments::WHOLE], message]);
+        } else {
+            self.fragmented = self.fragmented.wrapping_add(1);
+            fragments::cut(message, self.fragmented, room, room)
+                .for_each(|(header, fragment)| own.push_datagram([&header, fragment]));
+        }
+        self.used = true;
+        true
+    }
+
     /// Queues the datagram that clients' messages have partly filled.
     pub fn end_packet(&mut self) {
-        if let Some(datagram) = self.shared.as_mut().and_then(|it| it.packer.finish()) {
-            self.urgent |= self.quic.datagrams().send(datagram, false).is_ok();
+        let Some(datagram) = self.shared.as_mut().and_then(|it| it.packer.finish()) else { return };
+        match self.own.as_mut().filter(|it| !self.urgent && it.is_open() && datagram.len() <= it.room()) {
+            Some(own) => own.push_datagram([&[], &datagram]),
+            None => self.urgent |= self.quic.datagrams().send(datagram, false).is_ok(),
         }
     }
 
@@ -278,7 +349,8 @@ impl Link {
                 self.used = true;
                 return Some(message);
             }
-            let datagram = self.quic.datagrams().recv()?;
+            let own = self.own.as_mut().and_then(|it| it.next_datagram());
+            let datagram = own.or_else(|| self.quic.datagrams().recv())?;
             if datagram.first() == Some(&CONTROL) {
                 self.control.truncate(MOST_CONTROL_WAITING - 1);
                 self.control.push(datagram.slice(1..));
@@ -323,6 +395,7 @@ impl Link {
     pub fn follow_peer(&mut self, socket: &mut Socket, now: Instant) {
         let address = self.quic.remote_address();
         if std::mem::replace(&mut self.address, address) != address {
+            self.own.iter_mut().for_each(|own| own.pause(now));
             self.quic.ping();
             self.urgent = true;
             self.transmit(socket, now);
@@ -370,7 +443,7 @@ impl Link {
     }
 
     pub fn is_unanswered(&self) -> bool {
-        self.ack_state.is_unanswered()
+        self.ack_state.is_unanswered() || self.own.as_ref().is_some_and(|it| it.is_unanswered())
     }
 
     pub fn stats(&self) -> PathStats {
@@ -382,10 +455,22 @@ impl Link {
             packet_size: stats.path.current_mtu,
             sent_packets: stats.udp_tx.datagrams,
             sent_bytes: stats.udp_tx.bytes,
-            lost_packets: stats.path.lost_packets,
+            own_packets: self.own.as_ref().map_or(0, |it| it.sent),
+            lost_packets: stats.path.lost_packets + self.own.as_ref().map_or(0, |it| it.faults),
             lost_bytes: stats.path.lost_bytes,
             stream_frames: stats.frame_tx.stream + stats.frame_rx.stream,
         }
+    }
+}
+
+fn deliver_to(
+    events: &mut Vec<Event>,
+    from: Peer,
+    merges: &mut Vec<Merge>,
+) -> impl FnMut(Lane, u64, Bytes) -> bool {
+    move |lane, number, message| {
+        merge_of(merges, lane)
+            .on_message(number, message, |bytes| events.push(Event::Message { from, lane, bytes }))
     }
 }
 

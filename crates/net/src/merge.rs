@@ -22,13 +22,17 @@ pub(crate) struct Merge {
 }
 
 impl Merge {
-    pub fn on_message(&mut self, message: Bytes, mut deliver: impl FnMut(Bytes)) {
-        let number = self.received;
+    /// Returns false, and drops the message, if an earlier one has yet to arrive on the lane. A repeat is ignored.
+    pub fn on_message(&mut self, number: u64, message: Bytes, mut deliver: impl FnMut(Bytes)) -> bool {
+        if number != self.received {
+            return number < self.received;
+        }
         self.received += 1;
         if !self.ahead.remove(&number) {
             deliver(message);
             self.release(number, deliver);
         }
+        true
     }
 
     pub fn on_copy(&mut self, number: u64, after: u64, message: Bytes, deliver: impl FnMut(Bytes)) {
@@ -78,7 +82,7 @@ mod tests {
                     let Some(after) = flows[..number].iter().rposition(|&it| it == flows[number]) else { continue };
                     merge.on_copy(number as u64, after as u64, message(number), deliver);
                 } else if let Some(number) = lane.next() {
-                    merge.on_message(message(number), deliver);
+                    prop_assert!(merge.on_message(number as u64, message(number), deliver));
                 }
             }
             let mut sent: Vec<_> = (0..flows.len()).map(message).collect();

@@ -1,7 +1,7 @@
 //! The UDP socket, with segmentation offload in both directions where the kernel has it.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use bytes::BytesMut;
@@ -72,18 +72,25 @@ impl Socket {
     fn send_split_at(&mut self, transmit: &quinn_proto::Transmit, at: usize) {
         let (full, short) = self.outgoing[..transmit.size].split_at(at);
         for contents in [full, short].into_iter().filter(|it| !it.is_empty()) {
-            let packets = quinn_udp::Transmit {
-                destination: transmit.destination,
-                ecn: None,
-                contents,
-                segment_size: transmit.segment_size,
-                src_ip: transmit.src_ip.filter(|_| self.address.ip().is_unspecified()),
-            };
-            if let Err(error) = self.state.try_send((&self.udp).into(), &packets) {
-                tracing::debug!(%error, to = %transmit.destination, "packet not sent");
-            }
+            self.send_batch(contents, transmit.segment_size, transmit.destination, transmit.src_ip);
         }
         self.outgoing.clear();
+    }
+
+    /// Any number of packets of one size, but for the last.
+    pub fn send_packets(&self, packets: &[u8], size: u16, to: SocketAddr, from: Option<IpAddr>) {
+        let (most, size) = (self.max_segments(size), usize::from(size));
+        for batch in packets.chunks(most * size) {
+            self.send_batch(batch, (batch.len() > size).then_some(size), to, from);
+        }
+    }
+
+    fn send_batch(&self, contents: &[u8], segment_size: Option<usize>, to: SocketAddr, from: Option<IpAddr>) {
+        let src_ip = from.filter(|_| self.address.ip().is_unspecified());
+        let packets = quinn_udp::Transmit { destination: to, ecn: None, contents, segment_size, src_ip };
+        if let Err(error) = self.state.try_send((&self.udp).into(), &packets) {
+            tracing::debug!(%error, %to, "packet not sent");
+        }
     }
 
     /// Sends `outgoing` as packets of this size, with a DSCP mark. `quinn_udp` would overwrite one that was set on the socket.

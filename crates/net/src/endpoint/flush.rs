@@ -36,6 +36,19 @@ impl Endpoint {
     }
 
     fn flush_link(&mut self, handle: ConnectionHandle, now: Instant) {
+        self.flush_own_packets(handle, now);
+        let link = self.links.get_mut(handle);
+        if std::mem::take(&mut link.needs_quic) || link.is_urgent() {
+            self.flush_quic(handle, now);
+        }
+        if self.links.contains(handle) {
+            let link = self.links.get(handle);
+            let own = link.own.as_ref().and_then(|it| it.deadline());
+            self.links.set_deadline(handle, own.into_iter().chain(link.quic_deadline).min());
+        }
+    }
+
+    fn flush_quic(&mut self, handle: ConnectionHandle, now: Instant) {
         let link = self.links.get_mut(handle);
         let has_message = link.is_urgent()
             || matches!(link.stage, Stage::Open(peer) if self.routes.get(&peer).is_some_and(|it| !it.is_empty()));
@@ -44,14 +57,13 @@ impl Endpoint {
         }
         let quiet_until = link.quiet_until;
         if !has_message && now < quiet_until {
-            return self.links.set_deadline(handle, Some(quiet_until));
+            return link.quic_deadline = Some(quiet_until);
         }
         let handshake = self.handshake_deadline(handle, now);
         let link = self.links.get_mut(handle);
         if handshake.is_some_and(|deadline| deadline <= now) || !link.probe_if_due(now) {
             return self.end(handle, CloseReason::Lost, now);
         }
-        link.end_packet();
         link.follow_peer(&mut self.socket, now);
         if link.quic.poll_timeout().is_some_and(|deadline| deadline <= now) {
             link.quic.handle_timeout(now);
@@ -69,10 +81,13 @@ impl Endpoint {
         };
         let paced = route.and_then(|route| route.feed(link, now));
         link.transmit(&mut self.socket, now);
-        let deadline = [link.next_deadline(now).map(|it| it.max(quiet_until)), handshake, paced, parcels_due]
-            .into_iter()
-            .flatten()
-            .min();
-        self.links.set_deadline(handle, deadline);
+        link.quic_deadline =
+            [link.next_deadline(now).map(|it| it.max(quiet_until)), handshake, paced, parcels_due]
+                .into_iter()
+                .flatten()
+                .min();
+        if has_message {
+            self.try_own_packets(handle, now);
+        }
     }
 }

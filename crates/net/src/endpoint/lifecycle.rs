@@ -207,6 +207,7 @@ impl Endpoint {
             _ => return Err(CloseReason::Lost),
         }
         (link.stage, link.since) = (Stage::Open(peer), now);
+        self.set_up_own_packets(handle, now);
 
         let do_both_dial = self.config.is_site_link || self.process_of(peer).is_some();
         let route = self.routes.entry(peer).or_insert_with(|| Route::new(self.config.rate, now));
@@ -328,6 +329,7 @@ impl Endpoint {
     pub(super) fn discard(&mut self, handle: ConnectionHandle, now: Instant) {
         self.release_all(handle);
         let mut link = self.links.remove(handle);
+        self.own_packet_names.retain(|_, named| *named != handle);
         if link.stage == Stage::Accepting {
             self.acceptor.iter_mut().for_each(|it| it.forget(handle));
         }

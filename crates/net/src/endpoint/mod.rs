@@ -8,6 +8,7 @@ mod flush;
 mod forwarding;
 mod lifecycle;
 mod listed_address;
+mod own_packets;
 mod own_tokens;
 mod parcels;
 mod receive;
@@ -37,6 +38,7 @@ pub use self::duplicates::Duplicate;
 pub use self::forwarding::Forwarding;
 use self::lifecycle::PendingDials;
 use self::listed_address::Listed;
+use self::own_packets::send_in_own_packets;
 use self::own_tokens::OwnTokens;
 use self::route::Route;
 use self::shared_clients::SharedClients;
@@ -49,6 +51,7 @@ use crate::fragments::MAX_DATAGRAM;
 use crate::identity::Identity;
 use crate::lanes::{Lane, MAX_MESSAGE};
 use crate::link::{Link, PathStats};
+use crate::own_packets::Name;
 use crate::shared::Shared;
 use crate::socket::{Batch, Socket};
 use crate::tls::{self, Instance};
@@ -101,6 +104,7 @@ pub struct Endpoint {
     authority_removed_at: Instant,
     /// The last number that a connection was given.
     numbered: u64,
+    own_packet_names: FxHashMap<Name, ConnectionHandle>,
     own_tokens: OwnTokens,
     shared_clients: SharedClients,
     events: Vec<Event>,
@@ -150,6 +154,7 @@ impl Endpoint {
             changes_seen: 0,
             authority_removed_at: bound_at,
             numbered: 0,
+            own_packet_names: FxHashMap::default(),
             own_tokens: OwnTokens::default(),
             shared_clients: SharedClients::default(),
             events: Vec::new(),
@@ -231,15 +236,22 @@ impl Endpoint {
         if bytes.len() > MAX_MESSAGE {
             return Err(SendError::TooLarge { size: bytes.len(), limit: MAX_MESSAGE });
         }
-        let route = self.route(to.into())?;
+        let to = to.into();
+        let current = self.route(to)?.current();
+        let route = self.routes.get_mut(&to).expect("it has just been found or made");
+        let left = match current {
+            Some(handle) => send_in_own_packets(self.links.touch_own_packets(handle), route, lane, bytes),
+            None => Some(bytes),
+        };
+        let Some(bytes) = left else { return Ok(()) };
+        if let Some(handle) = current {
+            self.links.touch(handle);
+        }
         let queue = route.queue(lane);
         if queue.len() > 0 && queue.len() + bytes.len() > bound {
             return Err(SendError::Full);
         }
         queue.push(bytes);
-        if let Some(handle) = route.current() {
-            self.links.touch(handle);
-        }
         Ok(())
     }
 
@@ -254,7 +266,11 @@ impl Endpoint {
             None => (self.route(to)?.current().ok_or(SendError::NotConnected)?, Slot::OWN),
         };
         self.send_to_duplicates(to, bytes);
-        self.links.touch(handle).send_datagram_as(slot, bytes).then_some(()).ok_or(SendError::Full)
+        self.links
+            .touch_own_packets(handle)
+            .send_datagram_as(slot, bytes)
+            .then_some(())
+            .ok_or(SendError::Full)
     }
 
     /// The largest datagram that is sure to travel as one packet.

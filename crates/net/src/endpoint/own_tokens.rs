@@ -64,7 +64,7 @@ impl Endpoint {
         }
         check_datagram(bytes)?;
         let handle = self.route(to.into())?.current().ok_or(SendError::NotConnected)?;
-        let link = self.links.touch(handle);
+        let link = self.links.touch_own_packets(handle);
         let new = || Presented { is_admitted: false, owes_proof: false, not_before: Instant::now() };
         let shared = link.shared.as_mut().ok_or(SendError::NotConnected)?;
         if !shared.presented.entry(slot).or_insert_with(new).is_admitted {

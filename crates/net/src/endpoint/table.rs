@@ -57,6 +57,13 @@ impl Table {
 
     /// For changes that the next flush must act on.
     pub fn touch(&mut self, handle: ConnectionHandle) -> &mut Link {
+        let link = self.touch_own_packets(handle);
+        link.needs_quic = true;
+        link
+    }
+
+    /// As `touch`, but the flush leaves QUIC alone unless it has a datagram.
+    pub fn touch_own_packets(&mut self, handle: ConnectionHandle) -> &mut Link {
         let link = self.links[handle.0].as_deref_mut().expect(VACANT);
         if !std::mem::replace(&mut link.dirty, true) {
             self.dirty.push(handle);
