@@ -17,7 +17,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use parking_lot::Mutex;
 use slab::Slab;
 use statite_client::{ClientSettings, Hub};
-use statite_sys::{Slices, prefer};
+use statite_sys::{Slices, prefer, with_block_cache};
 
 use crate::Shared;
 use crate::bridge::Bridge;
@@ -88,7 +88,8 @@ impl EventLoop {
             bridges: Slab::new(),
             kept: Vec::new(),
         };
-        let thread = thread::Builder::new().name("headsets".into()).spawn(|| event_loop.run())?;
+        let thread =
+            thread::Builder::new().name("headsets".into()).spawn(|| with_block_cache(|| event_loop.run()))?;
         Ok(Handle { arrivals: sender, waker, headsets, thread })
     }
 
