@@ -59,6 +59,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |
 | [Logs before bases](logs-before-bases.md) | A DSCP mark replaces probing for queues, where the sky's routers honour it |
 | [Pieces of a base](parcels.md) | They travel beside QUIC, so that they can be marked and take several routes |
+| [Packets of our own on the live path](own-packets.md) | They repair nothing, and give way to QUIC at the first gap or delay |
+| [Reusing freed blocks](block-cache.md) | Busy threads keep a stack of blocks in front of mimalloc |
 | [Timeouts that fit the crew](fitting-timeouts.md) | Modelled and tried, and not in the product yet |
 | [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |
 
