@@ -309,7 +309,8 @@
       if (host.input_continues(client, ticket) !== 0) throw "too many inputs are waiting for their handlers to finish";
       unfinished.set(ticket, current);
     }
-    [current, returned, isClientsTurn] = [undefined, undefined, false];
+    current = returned = undefined;
+    isClientsTurn = false;
   }
 
   function throwUnhandled() {
