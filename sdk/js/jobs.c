@@ -2,6 +2,8 @@
  * a handler is waiting for a job. */
 #include "quickjs.c"
 
+#include "ascii.c"
+
 /* The arguments of a promise's job. */
 enum { RESOLVE, REJECT, HANDLER, IS_REJECTED, VALUE };
 

@@ -48,6 +48,10 @@ JSPromiseHook date_promise;
 uint32_t date_of_next_job(JSContext *js);
 bool is_next_job_awaited_by(JSContext *js, JSValueConst function, uint32_t *budget);
 
+/* In ascii.c. */
+JSValue decode_ascii(JSContext *js, const uint8_t *text, size_t len);
+JSValue encode_ascii(JSContext *js, JSValueConst value);
+
 static JSContext *js;
 static uint32_t turns;
 /* What the next call of statite_retry is to do. */
@@ -227,6 +231,8 @@ static void replace_surrogates(Bytes text) {
 
 /* Takes a string. */
 HOST_CALL(encode) {
+    JSValue ascii = encode_ascii(js, argv[0]);
+    if (!JS_IsUndefined(ascii)) return ascii;
     size_t len;
     const char *text = JS_ToCStringLen(js, &len, argv[0]);
     if (!text) return JS_EXCEPTION;
@@ -238,6 +244,8 @@ HOST_CALL(encode) {
 
 HOST_CALL(decode) {
     Bytes text = bytes(argv[0]);
+    JSValue ascii = decode_ascii(js, text.at, text.len);
+    if (!JS_IsUndefined(ascii)) return ascii;
     if (!find_surrogate(text.at, text.at + text.len)) return JS_NewStringLen(js, (const char *)text.at, text.len);
     text.at = memcpy(allocate(text.len), text.at, text.len);
     replace_surrogates(text);
