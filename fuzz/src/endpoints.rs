@@ -63,11 +63,16 @@ pub fn envelope(data: &[u8]) {
 
 /// Only the sender can seal a header, so absurd numbers are given straight to the code behind the seal.
 fn merge_sealed(data: &[u8]) {
+    let mut next = 0;
     let mut merge = merge::Merge::default();
     for piece in pieces(data) {
         match postcard::from_bytes(piece) {
             Ok((after, number)) if after < number => merge.on_copy(number, after, Bytes::from("copy"), drop),
-            _ => merge.on_message(Bytes::new(), drop),
+            other => {
+                let number = other.map_or(next, |(_, number)| number);
+                assert_eq!(merge.on_message(number, Bytes::new(), drop), number <= next);
+                next += u64::from(number == next);
+            }
         }
     }
 }

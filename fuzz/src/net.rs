@@ -18,8 +18,10 @@ pub fn framing(data: &[u8]) {
     for piece in pieces(data).map(Bytes::copy_from_slice) {
         let whole = reassembly.accept(piece.clone());
         assert!(whole.is_none_or(|message| message.len() <= data.len()));
-        let emit = |lane: lanes::Lane, message: Bytes| {
+        let emit = |lane: lanes::Lane, number, message: Bytes| {
             assert!(lane.0 < lanes::Lane::COUNT && message.len() <= data.len());
+            // An endpoint takes no number beyond the next.
+            number < u64::MAX
         };
         deframer.take_if(|deframer| deframer.feed(piece, emit).is_err());
     }
