@@ -41,7 +41,23 @@ What remained was the work for each packet. In the live threads' profile `quinn`
 
 ## What it gains
 
-RESULTS
+Two alternating pairs of `cost.toml`, 30 s each, on 32 quiet cores with under 1 s stolen. The commit is `9c7d7121`, against its parent.
+
+| | QUIC | Own packets |
+|---|---|---|
+| Hosts, µs an input | 78.4, 80.1 | 74.0, 74.5 |
+| Of that, live threads | 42.4 | 39.4 |
+| Stations, µs an input | 24.2, 23.6 | 21.2, 20.5 |
+| Latency p50, ms | 18.1, 18.3 | 17.6, 17.7 |
+| Latency p99, ms | 20.9, 21.7 | 20.1, 20.5 |
+| Control p95, ms | 8.4, 8.0 | 6.7, 6.7 |
+| Longest pause, ms | 6.5, 7.1 | 6.6, 6.6 |
+| Sends for each input | 1.62 | 1.75 |
+
+So hosts cost 6% less, as [had been estimated](unreleased/whole-ticks.md#what-to-try-next), and stations 13% less. `quinn` fell from 10% of the live threads to between 1 and 3. The ground links carry 3% more bytes.
+The busiest live thread still runs 97% of the time: it does more rounds, with less in each, which is why there are more sends and less waiting.
+
+`lossy.toml` ran once, for 30 s, with no run of the parent beside it. Every input was served and nobody was refused. Its pause p95 was 15.8 ms, beside a control of 18.3.
 
 ## What it costs
 
