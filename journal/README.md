@@ -34,6 +34,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Undoing a failed turn](undoing-a-turn.md) | After a failure the source keeps a checkpoint for 5 s, so failures in a row cost one copy |
 | [Restoring a saved session](restoring.md) | The operator's machine replays the save and uploads an ordinary base |
 | [Names in the cluster file](stable-names.md) | Sites and hosts have stable names, and an edit that would change their meaning is refused |
+| [Commands on many sessions](many-sessions.md) | Each session goes through the command for one, and a second run carries on |
+| [Watching a fleet](watching-a-fleet.md) | The console asks what `status` asks, and says how old and how whole its answer is |
 | [Upgrading a running cluster](upgrading-a-running-cluster.md) | A build speaks two versions, and a session uses the later only once it has committed it |
 | [Changing a running cluster](configuration.md) | The cluster file is signed and versioned, and every process takes a newer one from any peer |
 | [Clocks that are wrong](wrong-clocks.md) | Credentials expire by a time on which two machines agree, and never by one clock alone |
@@ -60,6 +62,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |
 | [Logs before bases](logs-before-bases.md) | A DSCP mark replaces probing for queues, where the sky's routers honour it |
 | [Pieces of a base](parcels.md) | They travel beside QUIC, so that they can be marked and take several routes |
+| [Packets of our own on the live path](own-packets.md) | They repair nothing, and give way to QUIC at the first gap or delay |
+| [Reusing freed blocks](block-cache.md) | Busy threads keep a stack of blocks in front of mimalloc |
 | [Timeouts that fit the crew](fitting-timeouts.md) | The source tells each follower a timeout of 45 ms or more, and the lease follows from it |
 | [A dead station, and a slow one](a-dead-station.md) | Pings tell them apart. Only the silent one is given up sooner |
 | [Not collapsing](not-collapsing.md) | A crew that is all late replaces nobody for being slow |

@@ -17,6 +17,7 @@ mod records;
 mod rejections;
 mod removal;
 mod restore;
+mod shortcut;
 mod stations;
 mod stranding;
 mod survey;
@@ -117,11 +118,14 @@ pub enum OperatorError {
 
 pub struct Operator {
     cluster: Cluster,
+    credential: Credential,
     endpoint: Endpoint,
     net: Shared,
     cell: CellId,
     /// The host through which each station was last reached.
     relays: BTreeMap<StationId, ProcessId>,
+    /// See [`look_first_at`](Self::look_first_at).
+    last_seen: Option<SessionSurvey>,
     /// How long a host that is connected may take over one call, while that makes no progress.
     pub timeout: Duration,
     /// Where the large assets are of the apps that it gives to hosts.
@@ -154,14 +158,16 @@ impl Operator {
         if credential.identity() != Identity::Operator {
             return Err(OperatorError::NotAnOperator(credential.identity()));
         }
-        let config = cluster.caller(bind, credential);
+        let config = cluster.caller(bind, credential.clone());
         let (net, endpoint) = (config.shared.clone(), Endpoint::bind(config)?);
         Ok(Self {
             cluster: cluster.clone(),
+            credential,
             endpoint,
             net,
             cell: CellId::FIRST,
             relays: BTreeMap::new(),
+            last_seen: None,
             timeout: Duration::from_secs(30),
             assets: AssetSource::None,
             patience: Duration::MAX,
@@ -173,6 +179,28 @@ impl Operator {
             catching_up: BTreeSet::new(),
             in_doubt: BTreeSet::new(),
         })
+    }
+
+    /// Another with a socket of its own, for another thread.
+    pub fn fork(&self) -> Result<Self, OperatorError> {
+        let bind = SocketAddr::new(self.endpoint.local_address().ip(), 0);
+        let new = Self::new(&self.cluster, self.credential.clone(), Some(bind))?;
+        Ok(Self { relays: self.relays.clone(), timeout: self.timeout, ..new })
+    }
+
+    /// Forgets what holds for one command only. An operator that is kept calls this before each.
+    pub fn reset(&mut self) {
+        (self.patience, self.give_up, self.assets) = (Duration::MAX, None, AssetSource::None);
+        (self.cell, self.last_seen) = (CellId::FIRST, None);
+        self.silent_stations.clear();
+        self.catching_up.clear();
+        self.in_doubt.clear();
+    }
+
+    /// From now on [`source_of`](Self::source_of) asks this session's holders first. That avoids waiting for dead hosts over
+    /// other sites.
+    pub fn look_first_at(&mut self, session: &SessionSurvey) {
+        self.last_seen = Some(session.clone());
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -204,6 +232,10 @@ impl Operator {
     /// Finds a session's source, which is in range of some site unless the session is in trouble.
     /// Its cell becomes the current one.
     pub fn source_of(&mut self, session: SessionId) -> Result<(HostId, SessionStatus), OperatorError> {
+        let holders = self.last_seen.as_ref().filter(|it| it.id() == session).map(SessionSurvey::processes);
+        if let Some(served) = holders.and_then(|holders| self.served_on(&holders, session)) {
+            return Ok(self.last_seen.insert(served).holders[0].clone());
+        }
         let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|w| w.host).collect();
         let mut processes = self.cluster.file.book.processes();
