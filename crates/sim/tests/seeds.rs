@@ -232,16 +232,14 @@ fn the_oracle_gives_a_removed_client_no_broadcasts() {
     expect_no_failure(8_420_019_045);
 }
 
-/// Known issue K1892.
+/// K1892.
 #[test]
-#[should_panic(expected = "the session closed when client 1 had 0 of")]
 fn a_close_owes_nothing_to_a_client_that_has_yet_to_connect() {
     expect_no_failure(22_000_000_337);
 }
 
-/// Known issue K2090.
+/// K2090.
 #[test]
-#[should_panic(expected = "the app is told of call 8 again")]
 fn an_unknown_call_is_retold_after_two_upgrades_in_a_row() {
     expect_no_failure(22_000_003_201);
 }

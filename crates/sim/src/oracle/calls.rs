@@ -119,10 +119,11 @@ impl CallHistory {
         self.get_mut(call).map(|it| it.is_given_up = true)
     }
 
+    /// A telling that an earlier upgrade has queued may still come after this one.
     pub fn on_upgrade(&mut self) {
         self.calls
             .iter_mut()
-            .for_each(|it| it.may_be_told_again = it.is_told && it.is_unknown() && !it.is_given_up);
+            .for_each(|it| it.may_be_told_again |= it.is_told && it.is_unknown() && !it.is_given_up);
     }
 }
 

@@ -33,6 +33,8 @@ use crate::world::World;
 
 const MOST_CONNECTED: usize = 16;
 pub const RESUMPTION: Duration = ms(2_000);
+/// With no fault, a source has heard from a client this long after it has started.
+const GREETS_WITHIN: Duration = ms(200);
 /// A session stops running inputs for a client that leaves 4 MiB of output unconfirmed, bookkeeping included.
 const NEARLY_HELD_BACK: usize = 4032 << 10;
 
@@ -163,6 +165,11 @@ impl Terminal {
             asleep_until: joins,
             poisons: false,
         }
+    }
+
+    /// It has not started, or so lately that its greeting may still be on the way.
+    pub fn is_yet_to_connect(&self, now: Duration) -> bool {
+        !self.has_place && now < self.asleep_until + GREETS_WITHIN
     }
 
     pub fn end(&self) -> End {
