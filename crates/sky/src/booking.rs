@@ -19,9 +19,21 @@ pub struct Booking {
     /// The links that its log crosses.
     pub log_links: Vec<LinkId>,
     pub bases: Vec<BookedBase>,
+    /// Its source and its successor.
+    pub claims: Vec<Claim>,
     /// Hosts outside its crew whose sessions may want the same links.
     #[serde(skip)]
     pub also_tell: Vec<HostId>,
+}
+
+/// A host that leads a session, or is to lead it next.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub host: HostId,
+    /// What the session adds to the host's traffic: its log, and its bases on average.
+    pub bytes_per_second: u64,
+    /// The host is a member already, so the session will not give way to others.
+    pub is_firm: bool,
 }
 
 /// A base that is on its way, or will be needed.
@@ -71,30 +83,42 @@ impl BookedBase {
     }
 }
 
-impl Booking {
-    fn links(&self) -> impl Iterator<Item = LinkId> {
-        self.log_links.iter().chain(self.bases.iter().flat_map(|base| &base.links)).copied()
-    }
-}
+/// By session.
+type Booked = BTreeMap<u64, Arc<Booking>>;
 
-/// The bookings of many sessions, by link.
+/// The bookings of many sessions, by link and by host.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Bookings {
-    by_session: BTreeMap<u64, Arc<Booking>>,
-    by_link: BTreeMap<LinkId, BTreeMap<u64, Arc<Booking>>>,
+    by_session: Booked,
+    /// Each session's bytes per second.
+    logs: BTreeMap<LinkId, Vec<(u64, u64)>>,
+    bases: BTreeMap<LinkId, Booked>,
+    claims: BTreeMap<HostId, Vec<(u64, Claim)>>,
 }
 
 impl Bookings {
     /// Replaces the session's earlier booking.
     pub fn insert(&mut self, booking: Arc<Booking>) {
         let session = booking.session;
-        for link in
-            self.by_session.insert(session, booking.clone()).iter().flat_map(|earlier| earlier.links())
-        {
-            self.by_link.entry(link).or_default().remove(&session);
+        if let Some(earlier) = self.by_session.insert(session, booking.clone()) {
+            for &link in &earlier.log_links {
+                self.logs.entry(link).or_default().retain(|&(other, _)| other != session);
+            }
+            for &link in earlier.bases.iter().flat_map(|base| &base.links) {
+                self.bases.entry(link).or_default().remove(&session);
+            }
+            for claim in &earlier.claims {
+                self.claims.entry(claim.host).or_default().retain(|&(other, _)| other != session);
+            }
         }
-        for link in booking.links() {
-            self.by_link.entry(link).or_default().insert(session, booking.clone());
+        for &link in &booking.log_links {
+            self.logs.entry(link).or_default().push((session, booking.log_bytes_per_second));
+        }
+        for &link in booking.bases.iter().flat_map(|base| &base.links) {
+            self.bases.entry(link).or_default().insert(session, booking.clone());
+        }
+        for &claim in &booking.claims {
+            self.claims.entry(claim.host).or_default().push((session, claim));
         }
     }
 
@@ -102,9 +126,21 @@ impl Bookings {
         self.by_session.get(&session).map(|booking| &**booking)
     }
 
-    /// Those whose log or any of whose bases crosses `link`.
-    pub fn on(&self, link: LinkId) -> impl Iterator<Item = &Booking> {
-        self.by_link.get(&link).into_iter().flat_map(BTreeMap::values).map(|booking| &**booking)
+    /// Each session whose log crosses `link`, and its bytes per second.
+    pub(crate) fn logs_on(&self, link: LinkId) -> &[(u64, u64)] {
+        self.logs.get(&link).map_or(&[], Vec::as_slice)
+    }
+
+    /// Each base that crosses `link`, after its session.
+    pub(crate) fn bases_on(&self, link: LinkId) -> impl Iterator<Item = (u64, &BookedBase)> {
+        let bookings = self.bases.get(&link).into_iter().flatten();
+        let bases =
+            bookings.flat_map(|(&session, booking)| booking.bases.iter().map(move |base| (session, base)));
+        bases.filter(move |(_, base)| base.links.contains(&link))
+    }
+
+    pub(crate) fn claims_on(&self, host: HostId) -> &[(u64, Claim)] {
+        self.claims.get(&host).map_or(&[], Vec::as_slice)
     }
 }
 

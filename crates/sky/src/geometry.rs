@@ -49,6 +49,12 @@ impl Pass {
 pub(crate) trait Geometry: Send + Sync {
     fn host_count(&self) -> u32;
 
+    /// The capacity of each of the few links that all of a host's traffic shares. A written sky says nothing of the
+    /// kind: its hosts may have any number of links.
+    fn link_bytes_per_second(&self, _host: HostId) -> Option<f64> {
+        None
+    }
+
     /// The failure domain of a host.
     fn plane(&self, host: HostId) -> u32;
 

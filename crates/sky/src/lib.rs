@@ -31,8 +31,8 @@ mod spare_routes;
 mod station_id;
 mod written;
 
-pub use advice::{Advice, Crossing, Fetching, LogPath, Move, QueuedRepair, Situation};
-pub use booking::{BaseStatus, BookedBase, Booking, Bookings, LinkId};
+pub use advice::{Advice, Crossing, Fetching, LogPath, Move, QueuedRepair, Situation, ThinLinks};
+pub use booking::{BaseStatus, BookedBase, Booking, Bookings, Claim, LinkId};
 pub use busy::BusyShares;
 pub use cells::{CellId, Occupancy, ProcessId, rank_cells};
 pub use config::{Engine, FarHandovers, HostClass, SkyConfig, Topology, Train, WrittenLink, WrittenPass};

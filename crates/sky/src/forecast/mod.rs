@@ -1,9 +1,10 @@
 //! What a scenario's sky will do to its sessions, worked out without running anything.
 //!
 //! A forecast follows the same advice that hosts follow, with a runtime that never fails
-//! ([`simulation`]), and adds up what that asks of hosts and links ([`load`]).
+//! ([`simulation`]), and adds up what that asks of hosts ([`load`]) and [`links`].
 
 mod ground;
+mod links;
 mod load;
 mod picture;
 mod simulation;

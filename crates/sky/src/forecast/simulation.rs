@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::load::{Flow, Load};
+use super::links::{Flow, Links};
+use super::load::Load;
 use super::{Demand, Drained, Forecast, GroundUse, Hop, Placement, SessionDemand, SiteOutlook, Stay};
 use crate::advice::{Advice, Fetching, LogPath, Situation};
 use crate::booking::Bookings;
@@ -26,6 +27,7 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
         step,
         now: Duration::ZERO,
         load: Load::new(sky, demand),
+        links: Links::new(sky),
         bookings: Arc::default(),
         duration: demand.duration,
         placed: BTreeMap::new(),
@@ -37,6 +39,7 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
     let mut sessions: Vec<_> = known.map(|(index, demand)| Session::new(index, demand)).collect();
 
     while shared.now < demand.duration {
+        shared.links.begin_step(shared.now);
         for drain in
             demand.drains.iter().filter(|it| (shared.now..shared.now + step).contains(&it.during.start))
         {
@@ -45,16 +48,27 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
                 session.excluded.extend(hosts.iter().map(|&host| (host, drain.during.end)));
             }
         }
-        for session in &mut sessions {
+        let advice: Vec<_> = sessions.iter_mut().map(|session| session.plan(&mut shared)).collect();
+        shared.carry(&mut sessions);
+        for (session, advice) in sessions.iter_mut().zip(advice) {
             let outlook = &mut sites[session.demand.site.0 as usize];
             outlook.session_s += step.as_secs_f64();
-            session.step(&mut shared, outlook);
+            if let Some((mut crew, advice)) = session.crew.take().zip(advice) {
+                session.promote(&mut crew, &advice, &mut shared);
+                crew.account(&advice, &shared, outlook);
+                session.fence(&mut crew, &advice, &mut shared);
+                session.crew = Some(crew);
+            } else if !session.excluded.is_empty()
+                && !sky.in_range(session.demand.site, shared.now).is_empty()
+            {
+                // Otherwise a few sessions that no host takes would go unnoticed among many.
+                outlook.covered_s += step.as_secs_f64();
+            }
         }
         shared.load.note_hosts(
             shared.now,
             sessions.iter().filter_map(|session| Some(session.crew.as_ref()?.source)),
         );
-        shared.load.note_links(shared.now, step, sessions.iter().flat_map(Session::flows));
 
         shared.now += step;
     }
@@ -69,13 +83,13 @@ pub(super) fn run(sky: &Sky, demand: &Demand) -> Forecast {
     sites.retain(|outlook| outlook.sessions > 0);
     sites.iter_mut().for_each(|outlook| outlook.gaps = gaps(sky, outlook.site, demand.duration));
     shared.forecast.stays.sort_by_key(|stay| (stay.session, stay.from));
-    let (hosts, links, fleet_peak) = shared.load.peaks();
+    let (hosts, fleet_peak) = shared.load.peaks();
     Forecast {
         duration: demand.duration,
         speedup: sky.speedup(),
         sites,
         hosts,
-        links,
+        links: shared.links.peaks(),
         fleet_peak,
         ground: GroundUse::of(sky, demand, &shared.forecast.stays),
         ..shared.forecast
@@ -112,6 +126,7 @@ struct Shared<'a> {
     step: Duration,
     now: SkyTime,
     load: Load<'a>,
+    links: Links<'a>,
     /// Each session's latest booking. In a forecast, every session sees the others' at once.
     bookings: Arc<Bookings>,
     forecast: Forecast,
@@ -128,9 +143,22 @@ impl Shared<'_> {
         self.forecast.placements.push(Placement { session: session.index, host, from, seeded, until });
     }
 
-    fn note_seeded(&mut self, host: HostId, session: &Session) {
-        let placement = &mut self.forecast.placements[self.placed[&(session.index, host)]];
-        placement.seeded = placement.seeded.min(self.now + self.step);
+    /// Sends one step's worth of every log and base.
+    fn carry(&mut self, sessions: &mut [Session]) {
+        sessions.iter().flat_map(Session::logs).for_each(|log| self.links.carry_log(log));
+        let crews = sessions.iter_mut().filter_map(|session| Some((session.index, session.crew.as_mut()?)));
+        let learners: Vec<_> =
+            crews.flat_map(|(index, crew)| crew.learners.iter_mut().map(move |it| (index, it))).collect();
+        let bases: Vec<_> =
+            learners.iter().map(|(_, it)| Flow { from: it.donor, to: it.host, mbit: it.rate_mbit }).collect();
+        for ((index, learner), mbit) in learners.into_iter().zip(self.links.carry_bases(&bases, self.step)) {
+            learner.missing_mbit -= mbit * self.step.as_secs_f64();
+            if learner.missing_mbit < 1e-6 {
+                let placement = &mut self.forecast.placements[self.placed[&(index, learner.host)]];
+                placement.seeded = placement.seeded.min(self.now + self.step);
+            }
+        }
+        self.links.end_step();
     }
 
     fn release(&mut self, host: HostId, session: &Session) {
@@ -172,15 +200,9 @@ impl<'a> Session<'a> {
         Self { index, demand, crew: None, excluded: Vec::new() }
     }
 
-    fn step(&mut self, shared: &mut Shared, outlook: &mut SiteOutlook) {
+    fn plan(&mut self, shared: &mut Shared) -> Option<Advice> {
         self.excluded.retain(|&(_, until)| until > shared.now);
-        let Some(mut crew) = self.crew.take().or_else(|| self.create(shared)) else {
-            // Otherwise a few sessions that no host takes would go unnoticed among many.
-            if !self.excluded.is_empty() && !shared.sky.in_range(self.demand.site, shared.now).is_empty() {
-                outlook.covered_s += shared.step.as_secs_f64();
-            }
-            return;
-        };
+        let mut crew = self.crew.take().or_else(|| self.create(shared))?;
         let advice = loop {
             let advice = shared.sky.advise(&self.situation(&crew, shared), shared.now);
             let mut joining = advice
@@ -197,9 +219,8 @@ impl<'a> Session<'a> {
         crew.log_paths.clone_from(&advice.log_paths);
         Arc::make_mut(&mut shared.bookings).insert(Arc::new(advice.booking.clone()));
         self.seed(&mut crew, &advice, shared);
-        crew.account(&advice, shared, outlook);
-        self.fence(&mut crew, &advice, shared);
         self.crew = Some(crew);
+        Some(advice)
     }
 
     fn create(&mut self, shared: &mut Shared) -> Option<Crew> {
@@ -223,7 +244,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Brings the crew towards the advised one. A voter leaves only when a learner can take its slot.
+    /// Adds and drops learners as advised, and sets the pace of their bases.
     fn seed(&self, crew: &mut Crew, advice: &Advice, shared: &mut Shared) {
         let expected = |host| advice.crew.contains(&host) || advice.upcoming.contains(&host);
         for dropped in crew.learners.extract_if(.., |learner| !expected(learner.host)) {
@@ -250,16 +271,14 @@ impl<'a> Session<'a> {
             }
             if let Some(learner) = crew.learners.iter_mut().find(|learner| learner.host == host) {
                 learner.due = learner.due.min(shared.now + within);
-                let paced = learner.missing_mbit.max(0.0)
+                learner.rate_mbit = learner.missing_mbit.max(0.0)
                     / learner.due.saturating_sub(shared.now).as_secs_f64().max(step_s);
-                let (asked, granted) = shared.load.base_rate(learner.donor, host, paced, shared.now);
-                learner.rate_mbit = asked;
-                learner.missing_mbit -= granted * step_s;
-                if learner.missing_mbit < 1e-6 {
-                    shared.note_seeded(host, self);
-                }
             }
         }
+    }
+
+    /// A voter leaves only when a learner can take its slot.
+    fn promote(&self, crew: &mut Crew, advice: &Advice, shared: &mut Shared) {
         for seeded in crew
             .learners
             .extract_if(.., |learner| learner.missing_mbit < 1e-6 && advice.crew.contains(&learner.host))
@@ -349,23 +368,16 @@ impl<'a> Session<'a> {
         Stay { session, site, host: crew.source, from: crew.since, until: until.max(crew.since), hop }
     }
 
-    fn flows(&self) -> impl Iterator<Item = Flow> {
+    fn logs(&self) -> impl Iterator<Item = Flow> {
         self.crew.iter().flat_map(|crew| {
-            let logs = crew.members().map(|to| {
+            crew.members().map(|to| {
                 let (from, to) = match crew.log_paths.iter().find(|(host, _)| *host == to) {
                     Some(&(_, LogPath::From(member))) => (member, to),
                     Some(&(_, LogPath::Over(link))) => link,
                     None => (crew.source, to),
                 };
-                Flow { from, to, mbit: self.demand.log_mbit, is_base: false }
-            });
-            let bases = crew.learners.iter().filter(|learner| learner.rate_mbit > 0.0);
-            logs.chain(bases.map(|it| Flow {
-                from: it.donor,
-                to: it.host,
-                mbit: it.rate_mbit,
-                is_base: true,
-            }))
+                Flow { from, to, mbit: self.demand.log_mbit }
+            })
         })
     }
 }

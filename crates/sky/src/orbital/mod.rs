@@ -8,6 +8,8 @@ mod grid;
 mod space;
 mod walker;
 
+use std::cell::OnceCell;
+
 pub use self::catalogue::{ElementSets, Satellite};
 use self::earth::{Earth, Observer};
 use self::grid::Grid;
@@ -139,6 +141,10 @@ impl Geometry for Orbital {
         self.grid.host_count()
     }
 
+    fn link_bytes_per_second(&self, host: HostId) -> Option<f64> {
+        Some(self.group(host).link_mbit * 1e6 / 8.0)
+    }
+
     fn plane(&self, host: HostId) -> u32 {
         self.grid.plane(host)
     }
@@ -174,15 +180,15 @@ impl Geometry for Orbital {
     }
 
     fn route(&self, from: HostId, to: HostId, t: f64) -> Option<Route> {
-        self.connected(from, to).then(|| Lasers { sky: self, t }.route(from, to))?
+        self.connected(from, to).then(|| Lasers::new(self, t).route(from, to))?
     }
 
     fn near(&self, from: HostId, t: f64, limit_ms: f64) -> Vec<(HostId, f64)> {
-        Lasers { sky: self, t }.near(from, limit_ms)
+        Lasers::new(self, t).near(from, limit_ms)
     }
 
     fn detour(&self, from: HostId, to: HostId, t: f64, down: &[[HostId; 2]]) -> Option<Route> {
-        Without(&Lasers { sky: self, t }, down).route(from, to)
+        Without(&Lasers::new(self, t), down).route(from, to)
     }
 
     fn connected(&self, a: HostId, b: HostId) -> bool {
@@ -202,6 +208,18 @@ impl Geometry for Orbital {
 struct Lasers<'a> {
     sky: &'a Orbital,
     t: f64,
+    /// By host. A search needs each five times, and they are most of its cost.
+    positions: Vec<OnceCell<Option<Point>>>,
+}
+
+impl<'a> Lasers<'a> {
+    fn new(sky: &'a Orbital, t: f64) -> Self {
+        Self { sky, t, positions: (0..sky.host_count()).map(|_| OnceCell::new()).collect() }
+    }
+
+    fn position(&self, host: HostId) -> Option<Point> {
+        *self.positions[host.0 as usize].get_or_init(|| self.sky.position(host, self.t))
+    }
 }
 
 impl Graph for Lasers<'_> {
@@ -210,10 +228,10 @@ impl Graph for Lasers<'_> {
     }
 
     fn links_from(&self, host: HostId) -> impl Iterator<Item = Link> {
-        let here = self.sky.position(host, self.t);
+        let here = self.position(host);
         let mbit = self.sky.group(host).link_mbit;
         self.sky.grid.neighbours(host).filter_map(move |to| {
-            let (here, there) = (here?, self.sky.position(to, self.t)?);
+            let (here, there) = (here?, self.position(to)?);
             here.sees(there).then(|| Link::new(host, to, here.light_ms(there), mbit))
         })
     }

@@ -96,5 +96,11 @@ pub fn congestion(share: f64) -> f64 {
     (100.0 * (share - 0.3).max(0.0).powi(2)).min(OUTAGE / 2.0)
 }
 
+/// A successor to which the sessions that it leads, now or next, bring this many links' worth of traffic. It never
+/// costs as much as a hop that would break the promise.
+pub fn crowded_host(share: f64) -> f64 {
+    (10.0 * share * share).min(hop(FAR_MS) / 2.0)
+}
+
 /// What a second of service costs on a good chain. It credits passes that outlast a timetable.
 pub const PER_SECOND: f64 = 0.07;

@@ -25,8 +25,8 @@ pub(crate) struct Ground {
 impl Ground {
     /// The light time from one host to another through the forwarder.
     pub(super) fn delay_ms(self, geometry: &dyn Geometry, hosts: [HostId; 2], t: f64) -> Option<f64> {
-        let legs = hosts.map(|host| geometry.ground_ms(host, self.site, t));
-        (self.far_handovers == FarHandovers::Forwarded).then(|| legs.into_iter().sum())?
+        let legs = hosts.into_iter().map(|host| geometry.ground_ms(host, self.site, t));
+        (self.far_handovers == FarHandovers::Forwarded).then(|| legs.sum())?
     }
 
     /// What to add to the price of a hop if it is a crossing, whose pause may be shorter than its hop.

@@ -212,7 +212,10 @@ impl Planner<'_> {
         let seeded = if situation.members.contains(&host) { cost::BASE } else { 0.0 };
         let advised = if situation.successor == Some(host) { cost::HYSTERESIS } else { 0.0 };
         let wasted = if self.would_cross_twice(situation, host) { cost::SECOND_CROSSING } else { 0.0 };
-        self.preference(situation.salt, host) + cost::busy(situation.busy.of(host)) + wasted
+        self.preference(situation.salt, host)
+            + cost::busy(situation.busy.of(host))
+            + wasted
+            + self.crowding(situation, host)
             - seeded
             - advised
     }

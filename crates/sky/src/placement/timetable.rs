@@ -23,6 +23,8 @@ const LOOKAHEAD: f64 = 900.0;
 const LONGEST_GAP: f64 = 86_400.0;
 
 const ROUTE_LIFE: f64 = 10.0;
+/// For each pair of hosts. One piece of advice asks about the present, and about a little later.
+const ROUTES_KEPT: i64 = 4;
 
 pub(crate) struct Timetable {
     epoch: i64,
@@ -32,7 +34,7 @@ pub(crate) struct Timetable {
     /// In order of setting.
     pub(super) entries: Vec<Entry>,
     /// A cache of the routes that have been asked for.
-    routes: Mutex<BTreeMap<(HostId, HostId), KnownRoute>>,
+    routes: Mutex<BTreeMap<(HostId, HostId, i64), KnownRoute>>,
 }
 
 /// An instant, and the route then.
@@ -94,9 +96,10 @@ impl Timetable {
 
     /// The route as it was a moment ago. Routes change slowly, and finding them would be most of the cost of advice.
     pub(super) fn route(&self, geometry: &dyn Geometry, from: HostId, to: HostId, t: f64) -> Option<Route> {
-        let t = (t / ROUTE_LIFE).floor() * ROUTE_LIFE;
+        let period = (t / ROUTE_LIFE).floor();
+        let (t, place) = (period * ROUTE_LIFE, (period as i64).rem_euclid(ROUTES_KEPT));
         let mut routes = self.routes.lock().unwrap_or_else(PoisonError::into_inner);
-        let known = routes.entry((from, to)).or_insert((f64::NAN, None));
+        let known = routes.entry((from, to, place)).or_insert((f64::NAN, None));
         if known.0 != t {
             *known = (t, geometry.route(from, to, t));
         }

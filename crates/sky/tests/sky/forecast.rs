@@ -181,3 +181,16 @@ fn gaps_are_listed_and_names_are_escaped() {
     assert_eq!(gaps, "site,from_s,until_s\n\"a, <b>\",100.000,120.000\n\"a, <b>\",300.000,310.000\n");
     assert!(forecast.picture(&sky, "").contains("a, &lt;b>"));
 }
+
+#[test]
+fn spare_routes_carry_the_bases_that_one_route_cannot() {
+    let [one, four] = [false, true].map(|priority| {
+        let sky = sky(&format!(
+            "sites = ['hornsea']\nlink_mbit = 100\nlink_priority = {priority}\n{REFERENCE_SHELL}"
+        ));
+        let mut demand = demand(&sky, 1, 1800.0);
+        (demand.sessions[0].base_mib, demand.sessions[0].log_mbit) = (1500.0, 1.0);
+        sky.forecast(&demand).share(|site| site.standby_s)
+    });
+    assert!(four > one + 0.1, "a standby for {one} of the time with one route, and for {four} with four");
+}

@@ -2,6 +2,7 @@
 
 mod advice;
 mod catalogues;
+mod crowding;
 mod edits;
 mod files;
 mod forecast;
