@@ -49,7 +49,9 @@ impl Consensus {
             return;
         }
         let silence = self.raft.election_elapsed;
-        self.step_raft(ctx, message);
+        if !self.absorbs(&message, stamp) {
+            self.step_raft(ctx, message);
+        }
         if is_overtaken {
             self.raft.election_elapsed = silence;
         }
@@ -162,6 +164,9 @@ impl Consensus {
             _ => {}
         }
         let to = MemberId(message.to);
+        if translated.is_append() {
+            self.limited.entry(to).and_modify(|appended| *appended = ctx.now);
+        }
         match indirect.iter().find(|&&(member, _)| member == to && translated.is_append()) {
             Some(&(_, via)) => relay::send(ctx, self.me, to, translated, via),
             None => ctx.tell(self.me, to, MemberMessage::Raft(translated)),
