@@ -28,6 +28,7 @@ pub use findings::{Findings, SessionFindings};
 pub use limits::{AFTERMATH, Limits};
 pub use overload::{Overload, Resource};
 pub use safety::{Comparison, Oracle};
+pub use service::floor::Floor;
 pub use service::{Excuse, Growth, Handover, Latencies, Seeding, Usage};
 pub use session::SessionCheck;
 pub use statistics::{Distribution, Spread};

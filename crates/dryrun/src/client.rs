@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use statite_protocol::wire::{ClientMessage, HostMessage, Reason};
+use statite_protocol::wire::{ClientMessage, HostMessage, Reason, Released};
 use statite_protocol::{Client, ClientId, ClientSettings, Ending, HostId, Input, SessionId, Start, Time};
 use statite_simhost::Alarm;
 
@@ -67,6 +67,7 @@ impl Terminal {
         if now < env.setup.inputs(session).end && !costs.load.is_quiet(now - self.start) {
             let waiting = self.due - self.client.acknowledged().0;
             env.recorder.on_wait(env.now(), self.number, costs.step.mul_f64(waiting as f64));
+            env.recorder.sessions[self.number].latencies.on_due(now);
             (self.due, self.owed) = (self.due + 1, self.owed + 1);
         }
         while self.owed > 0 && self.client.offer(zeros(costs.input_bytes())).is_ok() {
@@ -77,6 +78,11 @@ impl Terminal {
 
     pub fn receive(&mut self, env: &Environment, from: HostId, message: HostMessage) {
         self.client.handle(env.time(), from, message);
+    }
+
+    /// It leaves at the next poll.
+    pub fn tell_of_release(&mut self, host: HostId, word: Released) {
+        self.outgoing.push((host, ClientMessage::Released(word)));
     }
 
     pub fn poll(&mut self, env: &mut Environment) {

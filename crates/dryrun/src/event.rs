@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use statite_protocol::wire::{HostMessage, ToStation};
+use statite_protocol::wire::{HostMessage, ToStation, Unreleased, Vouch};
 use statite_protocol::{BaseMetadata, CopyId, Input, SessionId};
 use statite_simhost::{Step, Transfer};
 use statite_sky::{HostId, ProcessId, StationId};
@@ -28,6 +28,16 @@ pub(crate) enum Event {
         to: StationId,
         from: ProcessId,
         message: Box<ToStation>,
+    },
+    /// For the station that holds the client's connection.
+    Hold {
+        session: usize,
+        from: HostId,
+        message: Box<Unreleased>,
+    },
+    Vouches {
+        from: StationId,
+        vouches: Vec<Vouch>,
     },
     SyncStation(StationId),
     Open(usize),

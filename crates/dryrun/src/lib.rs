@@ -17,6 +17,7 @@ mod environment;
 mod event;
 mod flow;
 mod host;
+mod latency;
 mod load;
 mod network;
 mod operator;

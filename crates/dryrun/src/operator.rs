@@ -68,6 +68,7 @@ impl World<'_> {
         let founders = spec.founders.map(|founder| founder.host().in_cell(session.cell));
         *led.entry(founders[0]).or_default() += session.costs.state_bytes();
         self.env.numbers.insert(spec.id(), number);
+        self.env.recorder.on_founded(number, &founders.map(|it| it.host));
         self.announce(session.site, founders[0], spec.id());
         for founder in founders {
             self.with_process(founder, |process, env| process.operate(env, Request::Found(spec.clone())));

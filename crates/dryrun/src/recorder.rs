@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use statite_protocol::{Crew, Exclusion, Notice};
+use statite_check::Floor;
+use statite_protocol::{Crew, Exclusion, Notice, Term};
 use statite_sky::{HostId, Window};
 
 use crate::costs::STEP;
+use crate::latency::Latencies;
 use crate::session_report::SessionReport;
 use crate::setup::{Change, Setup};
 
@@ -39,6 +41,8 @@ pub(crate) struct SessionRecord {
     pub refused_at: Option<Duration>,
     /// It has been refused, and its client still has a backlog.
     pub is_behind: bool,
+    floor: Floor,
+    pub latencies: Latencies,
 }
 
 impl<'a> Recorder<'a> {
@@ -68,9 +72,13 @@ impl<'a> Recorder<'a> {
         }
     }
 
+    pub fn on_founded(&mut self, session: usize, founders: &[HostId]) {
+        self.sessions[session].floor.crew(Term(0), founders);
+    }
+
     pub fn on_notice(&mut self, now: Duration, number: usize, host: HostId, notice: &Notice) {
         self.tell(now, number, format_args!("{host}: {notice:?}"));
-        let SessionRecord { report, source, crew, hot, seeded, .. } = &mut self.sessions[number];
+        let SessionRecord { report, source, crew, hot, seeded, floor, .. } = &mut self.sessions[number];
         match *notice {
             Notice::TookOver { fenced_from, .. } => {
                 let is_hopeless = !self.setup.can_run(&self.setup.sessions[number], host, now);
@@ -79,6 +87,7 @@ impl<'a> Recorder<'a> {
                     u32::from(source.replace(host).is_some_and(|old| old != host) && is_hopeless);
             }
             Notice::CrewChanged(ref new) if crew.as_ref().is_none_or(|old| old.since < new.since) => {
+                floor.crew(new.since.term, &new.hosts());
                 *crew = Some(new.clone())
             }
             Notice::Hot { .. } => _ = hot.insert(host),
@@ -126,6 +135,16 @@ impl<'a> Recorder<'a> {
         }
     }
 
+    pub fn on_acknowledged(&mut self, now: Duration, session: usize, through: u64) {
+        let SessionRecord { source, floor, latencies, .. } = &mut self.sessions[session];
+        let floor = floor.at(now, *source, self.setup.sessions[session].site, &self.setup.sky);
+        latencies.on_acknowledged(now, through, floor);
+    }
+
+    pub fn on_release(&mut self, session: usize) {
+        self.sessions[session].report.released_at_station += 1;
+    }
+
     pub fn on_declined(&mut self, now: Duration, session: usize) {
         self.tell(now, session, format_args!("declined"));
         self.sessions[session].report.declined += 1;
@@ -152,7 +171,11 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn into_reports(self) -> Vec<SessionReport> {
-        self.sessions.into_iter().map(|record| record.report).collect()
+        let report = |it: SessionRecord| SessionReport {
+            median_above_floor_ms: it.latencies.median_ms(),
+            ..it.report
+        };
+        self.sessions.into_iter().map(report).collect()
     }
 }
 

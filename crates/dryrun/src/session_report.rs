@@ -19,6 +19,8 @@ pub struct SessionReport {
     /// The longest that an input waited for its acknowledgement, until the last was offered. A slow source causes no
     /// refusal, and shows up here.
     pub longest_wait_s: f64,
+    /// Until an input's acknowledgement, faults included.
+    pub median_above_floor_ms: Option<f64>,
     /// It was still refused a minute after the last input.
     pub never_reopened: bool,
     /// By then no host within reach had a copy of it.
@@ -40,6 +42,8 @@ pub struct SessionReport {
     /// The report keeps the old name as its key, for scripts that read it.
     #[serde(rename = "leaps")]
     pub delta_syncs: u32,
+    /// The messages that its client's station released, without a round trip to the source.
+    pub released_at_station: u32,
 }
 
 /// Why a session was refused.

@@ -93,6 +93,8 @@ impl<'a> World<'a> {
                 self.poll_client(session);
             }
             Event::ToStation { to, from, message } => self.tell_station(to, from, *message),
+            Event::Hold { session, from, message } => self.hold(session, from, *message),
+            Event::Vouches { from, vouches } => self.hear_vouches(from, vouches),
             Event::SyncStation(station) => self.sync_station(station),
             Event::Open(session) => self.open(session),
             Event::Close(session) => self.close(session),
@@ -169,11 +171,14 @@ impl<'a> World<'a> {
         }
     }
 
-    fn poll_client(&mut self, session: usize) {
+    pub fn poll_client(&mut self, session: usize) {
         self.terminals[session].poll(&mut self.env);
         while let Some(event) = self.terminals[session].client.next_event() {
             match event {
                 ClientEvent::Refused(_) if !self.terminals[session].is_closed() => self.note_refusal(session),
+                ClientEvent::Acknowledged(through) => {
+                    self.env.recorder.on_acknowledged(self.env.now(), session, through.0)
+                }
                 ClientEvent::Reopened => self.env.recorder.on_reopened(self.env.now(), session),
                 _ => {}
             }

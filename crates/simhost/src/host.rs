@@ -46,10 +46,8 @@ pub trait Host: Sized {
         message: HostMessage,
         not_after: Time,
     ) -> Result<(), Self::Error>;
-    /// A world whose clients have connections of their own drops these.
-    fn send_ahead(&mut self, _: (SessionId, ClientId), _: Box<Unreleased>) -> Result<(), Self::Error> {
-        Ok(())
-    }
+    /// For the client's station. It is dropped if the client has a connection of its own.
+    fn send_ahead(&mut self, to: (SessionId, ClientId), message: Box<Unreleased>) -> Result<(), Self::Error>;
     fn call(&mut self, session: SessionId, term: Term, call: Call) -> Result<(), Self::Error>;
     /// A world whose app calls no named service does not need this.
     fn request(&mut self, request: CallRequest) -> Result<(), Self::Error> {

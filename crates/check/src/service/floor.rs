@@ -11,7 +11,7 @@ use statite_sky::{Sky, SkyTime};
 const REFRESH: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(crate) struct Floor {
+pub struct Floor {
     crew: (Term, Vec<HostId>),
     source: Option<HostId>,
     value: Duration,

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use statite_protocol::wire::{HostMessage, PeerMessage, ToStation};
+use statite_protocol::wire::{HostMessage, PeerMessage, ToStation, Unreleased};
 use statite_protocol::{
     BundleHash, Call, ClientId, Cores, Fetch, HostId, Index, Input, JobReport, LeftOut, Machine, Notice,
     Position, ServiceAnswer, SessionId, Speed, Term, Ticket, Time, Write,
@@ -75,6 +75,14 @@ impl Host for Surroundings<'_, '_> {
         let (session, from) = (self.env.numbers[&session], self.process.id.host);
         if let Some(delay) = self.env.ground_delay(self.env.setup.sessions[session].site, from) {
             self.env.agenda.after(delay, Event::Reply { session, from, message });
+        }
+        Ok(())
+    }
+
+    fn send_ahead(&mut self, (session, _): (SessionId, ClientId), message: Box<Unreleased>) -> Done {
+        let (session, from) = (self.env.numbers[&session], self.process.id.host);
+        if let Some(delay) = self.env.ground_delay(self.env.setup.sessions[session].site, from) {
+            self.env.agenda.after(delay, Event::Hold { session, from, message });
         }
         Ok(())
     }
