@@ -40,14 +40,16 @@ def drawn_scenario(draw):
     return re.split(r"^ +\d+\.\d+ ", trace, maxsplit=1, flags=re.M)[0]
 
 
-@case("T6", seconds=90, cores=1)
-@expected_to_fail("sessions were refused for good")
+@case("T6", seconds=120, cores=10)
 def followers_behind_full_links():
-    """It fails on about one seed in three, and any change of the messages draws them afresh."""
+    """Without a limit on their appends in flight, about one seed in three fails."""
     scenario = machine.new_directory("draw") / "189.toml"
     scenario.write_text(drawn_scenario(189))
-    for seed in (189, *range(1, 20)):
-        figure = scenarios.figure(scenarios.finished("dry-run", scenario, "--seed", seed).output, "refused for good")
+    seeds = (189, *range(1, 20))
+    with ThreadPoolExecutor(10) as pool:
+        runs = list(pool.map(lambda seed: scenarios.finished("dry-run", scenario, "--seed", seed), seeds))
+    for seed, run in zip(seeds, runs, strict=True):
+        figure = scenarios.figure(run.output, "refused for good")
         demand(figure.startswith("0,"), f"sessions were refused for good with seed {seed}: {figure}")
 
 
