@@ -105,7 +105,8 @@ impl StationLink {
     }
 
     pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
-        let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } = report;
+        let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt, .. } =
+            report;
         if start != self.start {
             self.needs_refill_since = None;
             self.is_late &= self.record.is_none();
@@ -121,8 +122,9 @@ impl StationLink {
     }
 
     pub fn only_raises_mark(&self, report: &StationReport) -> bool {
-        let &StationReport { ref record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } =
-            report;
+        let &StationReport {
+            ref record, start, refuses_refills, check, is_on_first_disk, is_in_doubt, ..
+        } = report;
         (start, refuses_refills, check, is_on_first_disk, is_in_doubt)
             == (self.start, self.refuses_refills, None, self.is_on_first_disk, self.is_in_doubt)
             && self.record.as_ref().is_some_and(|earlier| record.has_only_risen_from(earlier))
@@ -134,9 +136,9 @@ impl StationLink {
             record: self.record.clone()?,
             start,
             refuses_refills,
-            check: None,
             is_on_first_disk,
             is_in_doubt,
+            ..StationReport::default()
         })
     }
 
