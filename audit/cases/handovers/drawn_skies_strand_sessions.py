@@ -86,10 +86,11 @@ def with_thinner_links():
     return scenario
 
 
-@case("T11", seconds=20, cores=1)
-@expected_to_fail("sessions were refused after a repair")
+@case("T11", seconds=50, cores=8)
 def repairs_on_thinner_links():
     scenario = with_thinner_links()
-    for seed in range(1, 9):
-        count = refusals(scenarios.finished("dry-run", scenario, "--seed", seed).output)
+    with ThreadPoolExecutor(8) as pool:
+        runs = list(pool.map(lambda seed: scenarios.finished("dry-run", scenario, "--seed", seed), range(1, 9)))
+    for seed, run in enumerate(runs, 1):
+        count = refusals(run.output)
         demand(not count, f"sessions were refused after a repair, {count} times with seed {seed}")

@@ -85,6 +85,8 @@ pub(crate) struct Payload {
     pub transfer: Transfer,
     /// For a delta sync, the turns that the receiver has run.
     pub receiver_turns: Option<u64>,
+    /// For a base that is resumed, the share that had not arrived.
+    pub missing: Option<f64>,
     /// What the donor cut, and how many bytes that takes.
     pub cut: Option<(Snapshot, u64)>,
 }

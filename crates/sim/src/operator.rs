@@ -184,6 +184,7 @@ impl World {
         let session = &mut self.sessions[number];
         if let Some((_, force)) = session.closes.filter(|&(from, _)| now >= from && !status.is_closed()) {
             (session.oracle.requests.closed, session.oracle.requests.forced) = (true, force);
+            session.first_close_at.get_or_insert(now);
             // No session here is saved and no effect is rejected, so a close keeps only an app or a call that has failed.
             let has_failed_call = status.untold.as_ref().is_some_and(|it| it.failed_calls > 0);
             if status.state == Some(State::Unsaved) && (session.suspended_at.is_some() || has_failed_call) {

@@ -18,7 +18,7 @@ use crate::pipe::{FetchState, PieceReader};
 use crate::{Base, CutId, Error, Fetched};
 
 /// The lost donor may have been the source, so the next fetch can wait for an election and a change of crew.
-const PART_KEPT_FOR: Duration = Duration::from_secs(15);
+pub const PART_KEPT_FOR: Duration = Duration::from_secs(15);
 
 pub(crate) struct Incoming {
     pub session: SessionId,

@@ -36,6 +36,7 @@ mod wire;
 
 /// A donor's decisions and the messages that feed them, for running without sockets or threads.
 pub mod donating {
+    pub use crate::incoming::PART_KEPT_FOR;
     pub use crate::pipe::Packed;
     pub use crate::shipments::Shipments;
     pub use crate::transport::{Transport, Worker};

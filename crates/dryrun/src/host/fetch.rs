@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use statite_protocol::{BaseKind, Delta, Fetch, HostId, Input, Priority, SessionId, Urgency};
 use statite_simhost::{Arrival, Purpose, Transfer, end_transfer};
+use statite_transfer::Settings;
 use statite_transfer::donating::{
-    HEARTBEAT_INTERVAL, Message, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
+    HEARTBEAT_INTERVAL, Message, PART_KEPT_FOR, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
 };
 
 use super::Process;
@@ -25,6 +26,23 @@ pub(super) struct Incoming {
     /// The numbers of the striped pieces that have arrived.
     stripes: BTreeSet<u64>,
     heard: Duration,
+    first_piece_at: Option<Duration>,
+}
+
+/// What had arrived of a base when its donor was lost.
+pub(super) struct Part {
+    turns: u64,
+    missing: f64,
+    until: Duration,
+}
+
+impl Incoming {
+    fn part(&self, env: &Environment, id: TransferId) -> Option<Part> {
+        let (cut, whole) = env.payloads.get(&id)?.cut.as_ref().filter(|_| self.transfer.fetch().is_some())?;
+        let missing = 1.0 - self.received as f64 / *whole as f64;
+        let was_slow = env.now() >= self.first_piece_at? + Settings::default().worth_resuming;
+        (was_slow && missing < 0.5).then(|| Part { turns: cut.turns, missing, until: env.now() + PART_KEPT_FOR })
+    }
 }
 
 impl Process {
@@ -40,9 +58,12 @@ impl Process {
         let (Transfer { session, donor, .. }, fetch, now) = (transfer, transfer.fetch(), env.now());
         let urgency = fetch.map(|it| it.urgency).unwrap_or_default();
         let held = self.workers.copies.get(&session).and_then(|copy| copy.runner.machine());
-        let receiver_turns = held.filter(|_| fetch.is_none()).map(|machine| machine.app.0);
+        let may_resume = fetch.is_some_and(|it| !it.base.may_be_stored());
+        let part = self.parts.remove(&session).filter(|part| may_resume && now < part.until);
+        let (part_turns, missing) = part.map(|part| (part.turns, part.missing)).unzip();
+        let receiver_turns = held.filter(|_| fetch.is_none()).map(|machine| machine.app.0).or(part_turns);
         let id = TransferId(env.random.u64(..));
-        env.payloads.insert(id, Payload { transfer, receiver_turns, cut: None });
+        env.payloads.insert(id, Payload { transfer, receiver_turns, missing, cut: None });
         self.fetches.insert(
             id,
             Incoming {
@@ -52,9 +73,11 @@ impl Process {
                 received: 0,
                 stripes: BTreeSet::new(),
                 heard: now,
+                first_piece_at: None,
             },
         );
         let want = match transfer.purpose {
+            Purpose::Base(..) if missing.is_some() => Want::DeltaSync(session),
             Purpose::Base(..) => Want::Base(session, BaseKind::Cut),
             Purpose::DeltaSync(_, Delta::Pages) => Want::DeltaSync(session),
             // A donor here has room to keep every cut, so it need not be told which.
@@ -84,7 +107,10 @@ impl Process {
 
     pub(super) fn pulse(&mut self, env: &mut Environment, id: TransferId) {
         match self.fetches.get(&id) {
-            Some(fetch) if env.now() >= fetch.heard + TRANSFER_TIMEOUT => self.finish(env, id, false),
+            Some(fetch) if env.now() >= fetch.heard + TRANSFER_TIMEOUT => {
+ self.parts.extend(fetch.part(env, id).map(|part| (fetch.transfer.session, part)));
+ self.finish(env, id, false)
+}
             Some(&Incoming { transfer: transfer @ Transfer { session, .. }, received, .. }) => {
                 if let (Some(_), Some(whole)) = (transfer.fetch(), whole_bytes(env, id)) {
                     let state_bytes = env.setup.sessions[env.numbers[&session]].costs.state_bytes();
@@ -131,6 +157,7 @@ impl Process {
     pub(super) fn on_piece(&mut self, env: &mut Environment, id: TransferId, bytes: u64) {
         let Some(fetch) = self.fetches.get_mut(&id) else { return };
         (fetch.received, fetch.heard) = (fetch.received + bytes, env.now());
+        fetch.first_piece_at.get_or_insert(env.now());
         if Some(fetch.received) == whole_bytes(env, id) {
             self.finish(env, id, true);
         } else if fetch.received % CREDIT_STEP == 0 {

@@ -54,6 +54,7 @@ pub(crate) struct Process {
     unfinished: BTreeMap<SessionId, Unfinished>,
     donor: Donor,
     fetches: BTreeMap<TransferId, Incoming>,
+    parts: BTreeMap<SessionId, fetch::Part>,
 }
 
 impl Process {
@@ -78,6 +79,7 @@ impl Process {
             unfinished: BTreeMap::new(),
             donor: Donor::new(&env.setup.scenario),
             fetches: BTreeMap::new(),
+            parts: BTreeMap::new(),
         }
     }
 

@@ -167,9 +167,9 @@ impl Terminal {
         }
     }
 
-    /// It has not started, or so lately that its greeting may still be on the way.
-    pub fn is_yet_to_connect(&self, now: Duration) -> bool {
-        !self.has_place && now < self.asleep_until + GREETS_WITHIN
+    /// It has never joined, and a source need not have heard of it by `when`.
+    pub fn is_too_late_for(&self, when: Duration) -> bool {
+        !self.has_place && when < self.asleep_until + GREETS_WITHIN
     }
 
     pub fn end(&self) -> End {

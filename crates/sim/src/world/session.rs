@@ -48,6 +48,7 @@ pub(crate) struct Session {
     pub to_keep: Position,
     /// When a turn last failed in a way that suspends it.
     pub suspended_at: Option<Duration>,
+    pub first_close_at: Option<Duration>,
     /// When a source last sent each client anything, and the longest that it had gone without before.
     served: BTreeMap<ClientId, (Duration, Duration)>,
 }
@@ -77,6 +78,7 @@ impl Session {
             may_be_recovering_until: Duration::ZERO,
             to_keep: Position::GENESIS,
             suspended_at: None,
+            first_close_at: None,
             served: BTreeMap::new(),
         }
     }
