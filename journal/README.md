@@ -137,7 +137,9 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Simulation](simulation.md) | Seeded runs of the real protocol, with an oracle that checks each packet as it leaves |
 | [Simulating clients and operators](simulating-incidents.md) | Half of the seeds add their actions, judged by an independent replay of the log |
 | [Judging overload in virtual time](dry-runs.md) | `statite dry-run` runs the production code over modelled apps and links |
-| [A dry run whose stations release messages](dry-run-with-the-link.md) | Set aside. It misses the limit on the median by 0.18 ms, and strands a session in one drawn sky |
+| [A dry run whose stations release messages](dry-run-with-the-link.md) | It judges the median latency free of any machine's noise |
+| [Placement that prices load](pricing-load.md) | A successor costs more the more traffic is booked on it |
+| [Losing a whole plane](losing-a-plane.md) | Crews are not spread over three planes by default, since a third of hops would then be far |
 | [Judging overload in real runs](judging-overload.md) | Overloads are computed from the scenario, and excuse only the sessions that are refused in them |
 | [Ordinary life in a scenario](ordinary-life.md) | Opens, closes, growth and imperfect links excuse nothing, and memory must come back by the operating system's count |
 | [The reference app](reference-app.md) | Every turn's output carries its host calls' results, so divergence is checked from outside |

@@ -1,12 +1,12 @@
 # A dry run whose stations release messages
 
-**Not in the product.** A dry run drops what a source sends ahead, so it runs like a site whose stations have no link. [The patch](dry-run-with-the-link.patch) gives them one, with the scenario's delay, and has each session's median latency above the floor reported.
+A dry run's stations have their link, with the scenario's delay, and it reports each session's median latency above the floor. Before, it dropped what a source sends ahead.
 
 ## Why it was tried
 
 [T1403](bugs/t1403-notes-break-the-limits-on-time.md)'s case judges `smoke.toml` by the real clock, and its median is now near the limit of 3 ms. So that case is advisory.
 The story that stands in for it, `at_a_station_no_input_waits_for_more_than_two_round_trips`, is **less strict**. It catches any added trip or wait, but its clock moves by whole milliseconds, and it allows six of those.
-A dry run has the same scenario, floor and limit, with syncs of 0.5 ms and no noise. The patch has that case too.
+A dry run has the same scenario, floor and limit, with syncs of 0.5 ms and no noise. That is the case `median_is_too_long:in_virtual_time`.
 
 ## What it showed
 
@@ -18,11 +18,10 @@ A dry run has the same scenario, floor and limit, with syncs of 0.5 ms and no no
 So the link saves the round trip, and **the limit is missed even in virtual time.** A real run on three busy cores had 3.85 ms.
 The syncs and the link account for 1.1 ms. The rest was not traced. Some of it may be the floor's, which counts a learner that is nearer than any voter.
 
-## Why it is set aside
+## Why it was set aside at first
 
 Inputs are acknowledged sooner, so every dry run takes another course. `drawn_skies_strand_sessions:refused_for_good` then fails. In draw 165, whose load is 1.41 after a loss, one of ten sessions is still waiting when its hosts go out of reach. Without the patch that draw has no refusal.
 `successors_are_late:in_dry_runs` fails too, with five late successors in that draw.
 That looks like T6 and T8, and it was not traced. The build also had the source's bare marks. Real sites have the link, so **those cases may pass only because the dry run lacks it.** Choosing another draw would hide that.
 
-The crate's own tests, `donors_flood_a_link:dry_runs` and `served_throughout` pass with the patch. The other cases of dry runs were not run to their end.
-To take it up, mend what draw 165 shows, and then run those.
+Both cases pass with the link since [appends across thin links have a limit](bugs/t6-refused-for-good.md#draw-189-had-passed-by-chance) and [learners are no longer added early](bugs/t300-early-standbys-crowd-links.md). Which of the two mends draw 165 was not separated.

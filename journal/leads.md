@@ -103,7 +103,6 @@ By reading, unless it says otherwise:
 - A worker's stack is not charged to the memory limit, and nor is a copy's. An absurdly long `deploy --wait` would overflow and panic.
 
 ## Since marks travel with the outputs
-- [A dry run lacks the stations' link](dry-run-with-the-link.md). With it, draw 165 strands a session, so two cases may pass only for that lack. Seeds below 30,000,000,000 lack it too.
 - Nothing that decides a run checks the limit of 3 ms on the median (T1403).
 - `marks_on_the_way.py` first demanded 50 dropped messages, and now 10, since a source tries a silent link only every 300 ms. Its restart case freezes the other station so that messages are held, and no longer checks that any were.
 - R2060's change to recoveries has only a seed for a test. It, H918's fix and O2082's have had no second reader.

@@ -1,4 +1,4 @@
-Open. **T11: after the loss of a host, repairs crowd a thin link, and sessions are refused at their next handover.** The fix of [R6](r6-voter-waits-for-its-base.md) brought this in. Most of it is fixed. Nothing is lost.
+Fixed. **T11: after the loss of a host, repairs crowd a thin link, and sessions are refused at their next handover.** The fix of [R6](r6-voter-waits-for-its-base.md) brought this in. Nothing is lost. Successors can still be [late after a loss](t8-late-successors.md).
 
 ## How it showed
 Found by a tester of an earlier fix.
@@ -27,7 +27,8 @@ The only spare hosts are across thin links, and every crew's repair starts at on
 After the first four, draw 186 had no refusal with eight seeds, though some had late successors. With its links 15% thinner, seeds 1 to 4 had 6, 3, 11 and 2 refusals, two of them for good. They had 0, 0, 4 and 2 with the last two fixes, and none for good. Since T14's fix, seed 1 has 3.
 Its load of 0.84 counts the link of the host that was lost. Bases could not use that, and the other two links have two thirds of the room.
 With the seventh fix the four seeds have 0, 0, 3 and 0 refusals, where they had 3, 6, 3 and 5, and the longest is 3 s, where it was 17 s. In seed 3 the donor is lost when 368 of 377 MB have crossed.
-Left to try: resume a base from another donor, which needs both to cut the same bytes.
+Two more fixes ended the refusals on all eight seeds. A base whose donor is lost is resumed from another, by the pages that differ. And a follower that is behind across thin links has [a limit on its appends in flight](t6-refused-for-good.md#draw-189-had-passed-by-chance).
+The eight passed before the dry run modelled the first of those, but only once timeouts and ticks had changed too, so that may have been chance.
 
 Giving the replacement its vote at once and queueing only its base helps less than queueing both, and made voters wait for up to 46 s. It is done all the same, because of T14.
 Putting a late successor's base before repairs did not help, and nor did taking away their priority at the donor.
@@ -39,7 +40,7 @@ Each donor paces a link without a relay by itself, and each transfer takes 1.4 s
 
 ## Tests
 `a_base_also_crosses_a_link_whose_relay_is_down`, in `transfer`, fails without the seventh fix.
-`audit/cases/run T11`. Draw 188 passes, also with four other seeds. Draw 186 with thinner links is expected to fail.
+`audit/cases/run T11`. Draw 188 passes, also with four other seeds. So does draw 186 with thinner links, on eight seeds.
 The stories `a_voter_whose_base_waits_behind_other_sessions_is_not_replaced` and `one_lost_voter_lets_only_one_base_jump_the_queue` fail without the second and third fixes, and `a_learner_gives_up_its_base_if_a_voters_must_cross_as_well` and `a_removed_learner_is_released_if_it_must_wait_before_it_is_seeded_again` without the fourth. T6 lists the tests of the last two.
 
 ## Attacks

@@ -114,8 +114,5 @@ Waiting longer for followers was tried on those four seeds, and not kept. These 
 | 4 s for learners | 1 | 2 | 3 | 7 |
 | The last two, and longer with the round trip | 2 | 1 | 3 | 2 |
 
-Left to try: keep a lost learner that has a base while the source is leaving, and stop turns for it too (`source/stranding.rs` ignores lost followers).
-The draw is now the case `followers_behind_full_links`, with 20 seeds, and is expected to fail.
-
-Commit `b38d524f` traced those silences to Raft sending a follower's whole backlog at once, with heartbeats behind it, and limits the appends in flight across thin links.
-That rule passes the stories on the present code too. It was not kept, since the draws have not been run with it.
+The silences came from Raft, which sends a follower's whole backlog at once, with heartbeats behind it. A follower that is behind across thin links now has only a round trip and 100 ms of the link's bytes in flight (`member/consensus/thin_links.rs`).
+The case `followers_behind_full_links` runs the draw with 20 seeds. About one in three failed without that rule, and none does with it and [the price of load](../pricing-load.md).

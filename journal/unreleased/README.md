@@ -13,7 +13,7 @@ The files here are its journal. **"Fixed" in one of them means fixed in `b38d524
 | Parking idle sessions | [parking](parking.md) |
 | An HTTP API, and commands on many sessions | [http-api](http-api.md), [many-sessions](many-sessions.md), [watching-a-fleet](watching-a-fleet.md) |
 | Commands in a sky of 1,600 hosts | [finding-sessions](finding-sessions.md) |
-| Slow hosts, slow links and overload | [limping-hosts](limping-hosts.md), [slow-links](slow-links.md), [not-collapsing](not-collapsing.md), [pricing-load](pricing-load.md) |
+| Slow hosts, slow links and overload | [limping-hosts](limping-hosts.md), [slow-links](slow-links.md), [not-collapsing](not-collapsing.md), [pricing-load](../pricing-load.md) |
 | A lower cost for each input: 0.77 of the release's in the last three pairs of runs | [whole-ticks](whole-ticks.md), [cheaper-bases](cheaper-bases.md), [the-apps-half](the-apps-half.md), [what-a-pause-is-made-of](what-a-pause-is-made-of.md) |
 | A faster lab | [relay-threads](relay-threads.md), [dry-run-on-many-cores](dry-run-on-many-cores.md) |
 

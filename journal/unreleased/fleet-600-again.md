@@ -10,7 +10,7 @@ The last needed as many machines for each session as the first run of 600 had. W
 Do 600 full-size sessions get through with no refusal and no late successor, now that logs go before bases and bases spread over spare routes?
 [The first run](../fleet-600.md) had four refusals and 96 late successors.
 
-One machine cannot answer it. It holds about 24 reference sessions, and a laser link fills only under some 400. [Dry runs](pricing-load.md#dry-runs) say yes, but they have no real processor, transport or disk.
+One machine cannot answer it. It holds about 24 reference sessions, and a laser link fills only under some 400. [Dry runs](../pricing-load.md#dry-runs) say yes, but they have no real processor, transport or disk.
 
 So we ran `europe.toml`: 129 sessions at the 28 northern sites, with links narrowed to 775 Mbit/s so that they are as full as the fleet's. Each run lasted 7 minutes, with a plane drained, one machine's power cut and another partitioned.
 24 machines of 8 cores stand for 112 in the whole fleet, where the aim was 108. 46 stand for the earlier 216.

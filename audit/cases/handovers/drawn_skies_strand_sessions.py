@@ -71,10 +71,19 @@ def not_contained():
     demand(not missed, f"overload was not contained in draws {missed}")
 
 
+def is_seeded_from_old_plane(session, trace):
+    return re.search(rf"{session} h[345]: Seeding {{ donor: HostId\([012]\)", trace)
+
+
 @case("T11", seconds=20, cores=1)
 def crowded_out_by_repairs():
     """One host is lost, and the load stays under 1."""
-    refusals = scenarios.figure(dry_runs([188])[188].output, "refusals")
+    trace = scenarios.finished("dry-run", "--draw", 188, "--trace").output
+    # Hosts 0 to 2 are the old plane.
+    arrivals = list(re.finditer(r"(site0-\d+) h[345]: fetched \d+ bytes, whole: true", trace))
+    twice = {it[1] for it in arrivals if is_seeded_from_old_plane(it[1], trace[it.end() :])}
+    demand(arrivals and not twice, f"of {len(arrivals)} bases, those of {sorted(twice)} crossed the thin links again")
+    refusals = scenarios.figure(trace, "refusals")
     demand(refusals.split(",")[0].strip() == "0", f"repairs crowded out the successors' bases. Refusals: {refusals}")
 
 

@@ -112,7 +112,7 @@ With fixes 10 and 11 and [T11](t11-repairs-crowd-a-link.md)'s seventh, draws 30 
 
 One run of a draw says little, since any change to the protocol shuffles it. With their own seeds and four others, draws 77, 100 and 180 have no refusal. Draw 69 is contained with all five, and draw 189 with four.
 
-The fix of [T300](t300-early-standbys-crowd-links.md) shuffled draw 189 into a new failure. A fence waited 1.5 s on a full link, and the old source was elected again. It then swapped the silent successor, which had the only base on the next plane, for a host with none.
+The fix of [T300](../../bugs/t300-early-standbys-crowd-links.md) shuffled draw 189 into a new failure. A fence waited 1.5 s on a full link, and the old source was elected again. It then swapped the silent successor, which had the only base on the next plane, for a host with none.
 Such a voter now keeps its place until the newcomer has a base. A first try kept it only if its report was current, and changed nothing: a new source has no report from it.
 
 ## Attacks

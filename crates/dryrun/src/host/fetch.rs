@@ -7,7 +7,8 @@ use statite_protocol::{BaseKind, Delta, Fetch, HostId, Input, Priority, SessionI
 use statite_simhost::{Arrival, Purpose, Transfer, end_transfer};
 use statite_transfer::Settings;
 use statite_transfer::donating::{
-    HEARTBEAT_INTERVAL, Message, PART_KEPT_FOR, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId, Want,
+    HEARTBEAT_INTERVAL, Message, PART_KEPT_FOR, Stripe, TRANSFER_TIMEOUT, ToDonor, ToReceiver, TransferId,
+    Want,
 };
 
 use super::Process;
@@ -41,7 +42,11 @@ impl Incoming {
         let (cut, whole) = env.payloads.get(&id)?.cut.as_ref().filter(|_| self.transfer.fetch().is_some())?;
         let missing = 1.0 - self.received as f64 / *whole as f64;
         let was_slow = env.now() >= self.first_piece_at? + Settings::default().worth_resuming;
-        (was_slow && missing < 0.5).then(|| Part { turns: cut.turns, missing, until: env.now() + PART_KEPT_FOR })
+        (was_slow && missing < 0.5).then(|| Part {
+            turns: cut.turns,
+            missing,
+            until: env.now() + PART_KEPT_FOR,
+        })
     }
 }
 
@@ -108,9 +113,9 @@ impl Process {
     pub(super) fn pulse(&mut self, env: &mut Environment, id: TransferId) {
         match self.fetches.get(&id) {
             Some(fetch) if env.now() >= fetch.heard + TRANSFER_TIMEOUT => {
- self.parts.extend(fetch.part(env, id).map(|part| (fetch.transfer.session, part)));
- self.finish(env, id, false)
-}
+                self.parts.extend(fetch.part(env, id).map(|part| (fetch.transfer.session, part)));
+                self.finish(env, id, false)
+            }
             Some(&Incoming { transfer: transfer @ Transfer { session, .. }, received, .. }) => {
                 if let (Some(_), Some(whole)) = (transfer.fetch(), whole_bytes(env, id)) {
                     let state_bytes = env.setup.sessions[env.numbers[&session]].costs.state_bytes();

@@ -1,5 +1,3 @@
-*This is about commit `b38d524f`, which [was never released](../README.md).*
-
 Fixed. **T300: on busy links, learners were added minutes early and dropped again,** which made the links busier.
 
 ## How it showed

@@ -1,5 +1,3 @@
-*This is about commit `b38d524f`, which [was never released](../README.md).*
-
 Fixed. **T280: when a repair's base arrived, a second base of the same session started across the same thin links.** Nothing was lost, but other sessions were late or refused.
 
 ## How it showed
@@ -13,5 +11,4 @@ The sky gave the repair to the next host that lacked a base, and a repair waits 
 Both use one test, `needs_base_sent` in `source/follower_tracker.rs`.
 
 ## Tests
-`audit/cases/run drawn_skies_strand_sessions:crowded_out_by_repairs` now also demands that no state crosses twice. That demand fails on the trace described above.
-Another change had meanwhile stopped most copies in that draw from taking lines, so the case may no longer fail without this fix alone.
+`audit/cases/run drawn_skies_strand_sessions:crowded_out_by_repairs` demands that no state crosses twice. That demand failed on the trace described above. The case may no longer fail without this fix alone.
