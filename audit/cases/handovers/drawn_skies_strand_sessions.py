@@ -40,14 +40,16 @@ def drawn_scenario(draw):
     return re.split(r"^ +\d+\.\d+ ", trace, maxsplit=1, flags=re.M)[0]
 
 
-@case("T6", seconds=90, cores=1)
-@expected_to_fail("sessions were refused for good")
+@case("T6", seconds=120, cores=10)
 def followers_behind_full_links():
-    """It fails on about one seed in three, and any change of the messages draws them afresh."""
+    """Without a limit on their appends in flight, about one seed in three fails."""
     scenario = machine.new_directory("draw") / "189.toml"
     scenario.write_text(drawn_scenario(189))
-    for seed in (189, *range(1, 20)):
-        figure = scenarios.figure(scenarios.finished("dry-run", scenario, "--seed", seed).output, "refused for good")
+    seeds = (189, *range(1, 20))
+    with ThreadPoolExecutor(10) as pool:
+        runs = list(pool.map(lambda seed: scenarios.finished("dry-run", scenario, "--seed", seed), seeds))
+    for seed, run in zip(seeds, runs, strict=True):
+        figure = scenarios.figure(run.output, "refused for good")
         demand(figure.startswith("0,"), f"sessions were refused for good with seed {seed}: {figure}")
 
 
@@ -69,10 +71,19 @@ def not_contained():
     demand(not missed, f"overload was not contained in draws {missed}")
 
 
+def is_seeded_from_old_plane(session, trace):
+    return re.search(rf"{session} h[345]: Seeding {{ donor: HostId\([012]\)", trace)
+
+
 @case("T11", seconds=20, cores=1)
 def crowded_out_by_repairs():
     """One host is lost, and the load stays under 1."""
-    refusals = scenarios.figure(dry_runs([188])[188].output, "refusals")
+    trace = scenarios.finished("dry-run", "--draw", 188, "--trace").output
+    # Hosts 0 to 2 are the old plane.
+    arrivals = list(re.finditer(r"(site0-\d+) h[345]: fetched \d+ bytes, whole: true", trace))
+    twice = {it[1] for it in arrivals if is_seeded_from_old_plane(it[1], trace[it.end() :])}
+    demand(arrivals and not twice, f"of {len(arrivals)} bases, those of {sorted(twice)} crossed the thin links again")
+    refusals = scenarios.figure(trace, "refusals")
     demand(refusals.split(",")[0].strip() == "0", f"repairs crowded out the successors' bases. Refusals: {refusals}")
 
 
@@ -84,10 +95,11 @@ def with_thinner_links():
     return scenario
 
 
-@case("T11", seconds=20, cores=1)
-@expected_to_fail("sessions were refused after a repair")
+@case("T11", seconds=50, cores=8)
 def repairs_on_thinner_links():
     scenario = with_thinner_links()
-    for seed in range(1, 9):
-        count = refusals(scenarios.finished("dry-run", scenario, "--seed", seed).output)
+    with ThreadPoolExecutor(8) as pool:
+        runs = list(pool.map(lambda seed: scenarios.finished("dry-run", scenario, "--seed", seed), range(1, 9)))
+    for seed, run in enumerate(runs, 1):
+        count = refusals(run.output)
         demand(not count, f"sessions were refused after a repair, {count} times with seed {seed}")

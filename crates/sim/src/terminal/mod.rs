@@ -33,6 +33,8 @@ use crate::world::World;
 
 const MOST_CONNECTED: usize = 16;
 pub const RESUMPTION: Duration = ms(2_000);
+/// With no fault, a source has heard from a client this long after it has started.
+const GREETS_WITHIN: Duration = ms(200);
 /// A session stops running inputs for a client that leaves 4 MiB of output unconfirmed, bookkeeping included.
 const NEARLY_HELD_BACK: usize = 4032 << 10;
 
@@ -163,6 +165,11 @@ impl Terminal {
             asleep_until: joins,
             poisons: false,
         }
+    }
+
+    /// It has never joined, and a source need not have heard of it by `when`.
+    pub fn is_too_late_for(&self, when: Duration) -> bool {
+        !self.has_place && when < self.asleep_until + GREETS_WITHIN
     }
 
     pub fn end(&self) -> End {

@@ -51,7 +51,9 @@ impl Consensus {
         }
         let is_in_vain = is_overtaken || (is_from_leader(kind) && timeout == Timeout::NONE);
         let (silence, led) = (self.raft.election_elapsed, self.is_leader());
-        self.step_raft(ctx, message);
+        if !self.absorbs(&message, stamp) {
+            self.step_raft(ctx, message);
+        }
         if is_in_vain {
             self.raft.election_elapsed = silence;
         }
@@ -179,6 +181,9 @@ impl Consensus {
                 translated.promised = Some(self.lease.promise_left(ctx.now))
             }
             _ => {}
+        }
+        if translated.is_append() {
+            self.limited.entry(to).and_modify(|appended| *appended = ctx.now);
         }
         match indirect.iter().find(|&&(member, _)| member == to && translated.is_append()) {
             Some(&(_, via)) => relay::send(ctx, self.me, to, translated, via),
