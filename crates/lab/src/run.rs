@@ -120,7 +120,7 @@ impl<'scope> SessionThreads<'scope> {
     ) -> Result<(), Error> {
         let (named, doing) = (|name| thread::Builder::new().name(name), "start the sessions' threads");
         for (index, sessions) in load::divide_sessions(world).into_iter().enumerate() {
-            let offer = move || load::offer(world, &sessions, index);
+            let offer = move || statite_sys::with_block_cache(|| load::offer(world, &sessions, index));
             self.offering.push(named(format!("load-{index}")).spawn_scoped(scope, offer).doing(doing)?);
         }
         for (session, checker) in world.sessions.iter().zip(checkers) {
