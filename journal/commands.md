@@ -60,7 +60,19 @@ Microseconds of processor time to echo one input, from `turn_cost`: the median o
 | JavaScript, through a string | 9 | 8 | 114 |
 
 A command copies an input four times where a reactor does twice, and unwinds its stack for about 1 µs. That is most of what is left.
-JavaScript was left alone. Its 5 to 8 µs for any input were not profiled.
+
+JavaScript's strings were the worst gap. Nearly all of that time went into four scans of one byte at a time: QuickJS's own, into a string and out of it, and our two searches for half of a surrogate pair.
+ASCII is now recognised 32 bytes at a time, and copied (`sdk/js/ascii.c`). Apart from that, the prelude ended each turn with a destructuring assignment, for which QuickJS makes an array and an iterator.
+These are medians of five alternating rounds of 20,000 turns, on a busy machine. The first two rows differ only by the assignment, and their ranges overlap.
+
+| | 80 bytes | 1,200 | 60,000 |
+|---|---|---|---|
+| As bytes, before | 7.0 | 6.3 | 10.7 |
+| As bytes, now | 6.1 | 5.7 | 9.7 |
+| Through a string, before | 8.2 | 10.7 | 96 |
+| Through a string, now | 7.8 | 8.6 | 19 |
+
+The 5 µs that remain are spread over the interpreter, and the objects, promises and functions that it makes for the prelude's `async` handler. Text that is not all ASCII takes as long as before, and one quick scan more.
 
 ## What is tested
 

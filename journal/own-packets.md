@@ -70,3 +70,18 @@ The busiest live thread still runs 97% of the time: it does more rounds, with le
 - A client with a connection of its own keeps to QUIC. Its address may change, and its link is the likeliest to be thin.
 - A message is copied once into its packets, and once more at the receiver if it spans several. A station's clients' messages are copied once more, by the code that packs them for either kind of packet.
 - Parcels, envelopes and these packets each export and use their own keys, in a dozen lines. Their nonces and lifetimes differ.
+
+## The stations and the clients, afterwards
+
+A station's time is the kernel's. In the thread that syncs, `fdatasync` has 59% and all our code 14%. The thread for hosts spends over a third of its time in going to sleep and waking others. Only fewer syncs and wake-ups would change that.
+
+Each kind of client ran once for 6 s, with two sessions on a busy machine. So these show only that no path is far worse than the others, for small inputs or large.
+
+| Cores for two clients | 4,000 inputs a second, of 80 and 1,200 bytes | 300 a second, of 60 kB |
+|---|---|---|
+| The Rust client at a station, with the lab's work | 0.11 | 0.11 |
+| The Rust client with its own connection, the same | 0.12 | 0.11 |
+| A WebSocket's client in the lab | 0.10 | 0.08 |
+| All of the stations' processes, for that | 1.0 | 0.6 |
+
+The thread that serves headsets has no function of ours above 1%. Half of it is the kernel's, and mimalloc had 7% before the thread got [the cache](block-cache.md).

@@ -163,6 +163,28 @@ proptest! {
         prop_assert!(ends.delivered == sent);
         prop_assert_eq!(ends.sender.unreported_bytes, 0);
     }
+
+    /// Only the peer can seal these. Small bytes make plausible lanes, numbers and lengths.
+    #[test]
+    fn malformed_records_deliver_no_more_than_they_hold_and_spoil_no_later_datagram(
+        records in prop::collection::vec(
+            (
+                prop::sample::select(&[Kind::Message, Kind::Continuation, Kind::Probe][..]),
+                prop::collection::vec(prop_oneof![12 => Just(0), 2 => 0..9_u8, 1 => any::<u8>()], 0..24),
+            ),
+            0..40,
+        ),
+    ) {
+        let mut ends = Ends::open();
+        for (kind, bytes) in &records {
+            ends.sender.writer.push(*kind, [&[], bytes]);
+        }
+        ends.sender.push_datagram([&[], b"sound"]);
+        ends.flush().into_iter().for_each(|packet| ends.arrive(packet));
+        let held: usize = records.iter().map(|it| it.1.len()).sum();
+        prop_assert!(ends.delivered.iter().map(Bytes::len).sum::<usize>() <= held);
+        prop_assert_eq!(ends.datagrams(), [&b"sound"[..]]);
+    }
 }
 
 #[test]
