@@ -90,3 +90,9 @@ Four sessions of `farm.toml` ran under a sky three times as fast, on four cores 
 Faults on fresh small pages are still about a third of the first two columns, and LZ4 a quarter of the first. `lz4_flex` without its checks of bounds would save under 0.2 µs an input, and was left alone.
 
 Workers and kept cuts each take what the copies leave, and do not count each other. So a host whose workers fill it can pass its limit for the 10 s that a cut is kept, as it could before.
+
+## Large states
+
+A dry run of `large-states.toml` had 38 handovers, with no refusal and no late successor.
+Three sessions, two of them of 1 GiB, then ran for 200 s on four cores of a busy machine, with bases in memory. Every input was served, catching up took at most 2.9 s, and a killed source was replaced in 0.48 s.
+That run broke the promises about time, and its relay fell behind. Its control was worse than its pauses, so it says nothing of those.

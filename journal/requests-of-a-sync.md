@@ -29,7 +29,16 @@ The rest is the time of the last change, which a write sets once in each of the 
 | Bases | Sync every 2 MiB | [It gained nothing](bases-and-the-tail.md#syncing-each-piece) when it was tried |
 | The writer's sleeps | `io_uring` | Not built. Two thirds of the writer's time is in the kernel, most of it telling the virtual disk of a request and being woken. A ring would still make both requests, one after the other |
 
-So what can fall is the number of syncs, which is [the live thread's to decide](unreleased/whole-ticks.md).
+**An upper bound was measured before giving up.** A build that never wrote the header, which is unsafe, and synced bases every 2 MiB, ran `cost.toml` for 15 s in two alternating pairs on 32 quiet cores.
+
+| | Writes a second | Median above the floor, ms | p99.9 | Control p95 | µs an input |
+|---|---|---|---|---|---|
+| As it is | 32,000 | 4.47, 4.55 | 8.7, 9.7 | 7.3, 12.7 | 58, 59 |
+| With neither | 27,000 | 4.32, 4.15 | 8.3, 7.8 | 6.7, 6.6 | 57, 56 |
+
+Flushes rose to fill the gap, since a thread that finishes sooner syncs again. So a new format for stations could gain about 0.3 ms, and only on a disk that is shared and full of requests.
+
+What can fall is the number of syncs, which is [the live thread's to decide](unreleased/whole-ticks.md).
 
 ## The log's writer
 

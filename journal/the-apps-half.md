@@ -122,7 +122,7 @@ So the filter's 14 loads came first, went to the stack and came back. Unrolling 
 | Store every variable that a loop carries, after each copy of its body | Not built. One body's 14 loads are already too many, and it would add stores to loops that need none |
 | **Count the loads that each value waits for, and store a sum that has eight** | `membrane/src/load/sums.rs`. The store goes to a global that nothing else reads, so results are the same |
 | Both earlier rewrites under Winch too | No gain. Its best turn took 10.0 µs with them, and 9.2 without |
-| Let the module define its memory, which spares Winch a load for each access | Not built. The estimate is 1 µs an input on the farm, and nothing for a host that uses Cranelift |
+| Let the module define its memory, which spares Winch a load for each access | Not built. That is 14 of a step's 165 instructions, or about 1 µs an input on the farm, and nothing under Cranelift. Workers share the module, and need another limit on its memory |
 
 Times are in µs, and are the best of five alternating runs on a busy machine, where one build's best varied by about 5%. The first nine are Rust libraries and loops, built with SIMD. All rows have the NaNs' rewrite.
 
