@@ -114,3 +114,13 @@ The first two ran side by side, as did the others. The scenarios have four sessi
 **The ageing run's bases are the workload's.** One grew from 201 to 237 MB, or by 1.18. The remaining 1.06 of its link bytes is what the incompressible run had at the same time, while the machine was most loaded. Transfers that were repeated would explain it, but were not counted.
 
 **The pool is the system's.** After 11 minutes the ageing run's pool gained one more base, and kept one from then on. The small runs' pools began at 80 MiB, and rose for a quarter of an hour. That probably explains the 1.16 above. See [T9](bugs/t9-growth.md).
+
+## States too small to hide a leak
+
+`long-haul-bare.toml` ran for 33 minutes, once, after [bases had begun to reuse memory](cheaper-bases.md#what-came-back). Twelve sessions of 4 MiB made 314 handovers each, and every input was served.
+
+| Growth of link bytes | of memory | of disk | of open files | of processor time |
+|---|---|---|---|---|
+| 1.001 | 1.011 | 1.002 | 1.006 | **1.22** |
+
+Nothing that is counted in bytes or files grows, so the ageing run's link bytes are the app's entropy. **Processor time missed its limit, and this run cannot say why.** Its four cores also ran other tests, most heavily in its last third.
