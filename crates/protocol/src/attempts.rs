@@ -52,6 +52,8 @@ pub(crate) struct Attempts {
     heard: Heard,
     /// Another host whose call is in progress, its effect, and when to stop waiting for news of it.
     other: Option<(HostId, Seq, Time)>,
+    /// A report that knows of no request from this term on was sent before that call, and has been overtaken.
+    other_called_in: Term,
     /// A request for an effect up to this one may be running, whose answer nobody has awaited since then.
     doubt: Option<(Seq, Ago)>,
     /// Requests that outlasted their attempt, with when they were last known to be open. `None` once all of them have
@@ -380,7 +382,8 @@ impl Attempts {
     pub fn on_report(&mut self, now: Time, from: HostId, state: &CallState) {
         state.keepers.iter().filter(|it| it.host == from).for_each(|it| self.kept.hear_of(now, it));
         let running = state.running.filter(|&(host, _)| host == from);
-        let is_awaited = self.other.is_some_and(|(host, ..)| host == from);
+        let is_awaited =
+            self.other.is_some_and(|(host, ..)| host == from) && state.called_in >= self.other_called_in;
         if is_awaited || running.is_some_and(|(_, effect)| effect >= self.effect) {
             self.follow(now, state, running);
         } else {
@@ -390,6 +393,7 @@ impl Attempts {
 
     fn follow(&mut self, now: Time, state: &CallState, running: Option<(HostId, Seq)>) {
         self.other = running.map(|(host, effect)| (host, effect, now + REPORT_WITHIN));
+        self.other_called_in = state.called_in;
         self.wait(now, state.effect, state.wait);
         self.share_doubts(now, state);
     }

@@ -272,3 +272,20 @@ fn an_answer_whose_body_never_comes_whole_ends_as_a_cut_one() {
     });
     assert_eq!(told, [ServiceAnswer::Failed, ServiceAnswer::Failed, ServiceAnswer::Failed, cut]);
 }
+
+/// A fence through the site can overtake what its sender reported over the mesh while it was still a follower.
+#[test]
+fn a_report_from_before_a_call_does_not_end_the_wait_for_it() {
+    let first = elected(0);
+    let earlier = first.state(at(0), A).unwrap();
+    let mut again = first.hand_over(0, A, B).hand_over(0, B, A);
+    again.call(0, 1);
+    let mut successor = again.hand_over(0, A, B);
+
+    successor.on_report(at(1), A, &earlier);
+    assert_eq!(successor.due_at(Seq(1)), at(0) + REPORT_WITHIN);
+
+    again.on_answer(at(0), again.term, ServiceAnswer::Failed);
+    successor.on_report(at(1), A, &again.state(at(1), A).unwrap());
+    assert!(successor.due_at(Seq(1)) <= at(1), "its own news that the request has ended must count");
+}
