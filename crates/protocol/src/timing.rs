@@ -13,6 +13,8 @@
 
 use std::time::Duration;
 
+use crate::Time;
+
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -26,6 +28,15 @@ const fn millis(span: Duration) -> usize {
 
 /// Raft's clock. A tick that is missed is never made up.
 pub(crate) const TICK: Duration = ms(25);
+/// Ticks fall on multiples of this, so a host's sessions share wake-ups and packets. If all ticked at once, the round
+/// would delay their inputs.
+const TICK_GRID: Duration = ms(5);
+
+/// About [`TICK`] later.
+pub(crate) fn tick_after(now: Time) -> Time {
+    (now + (TICK - TICK_GRID / 2)).round_up(TICK_GRID)
+}
+
 pub(crate) const HEARTBEAT_TICKS: usize = 2;
 /// The least election timeout.
 pub(crate) const ELECTION_TICKS: usize = 16;
