@@ -89,6 +89,11 @@ impl StationLink {
         self.asked_at = Some(ctx.now);
     }
 
+    /// Whether its last answer came without a relay.
+    pub fn is_direct(&self) -> bool {
+        self.relay.is_none()
+    }
+
     pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
         let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt } = report;
         if start != self.start {

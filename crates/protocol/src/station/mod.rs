@@ -33,7 +33,7 @@ use self::refill::Refill;
 use crate::wire::{
     FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation, Vouch,
 };
-use crate::{Rank, SessionId, Ticket, Time};
+use crate::{Rank, SessionId, Term, Ticket, Time};
 
 /// A station whose sync is this late takes no requests, so that answers do not pile up.
 const LONGEST_SYNC_LAG: Duration = Duration::from_secs(1);
@@ -119,6 +119,8 @@ pub struct Station<P> {
     answers: Vec<(Option<Ticket>, StationAction<P>)>,
     /// Likewise.
     unsynced_vouches: Vec<(Option<Ticket>, Vouch)>,
+    /// For each session, the generation of its source's last note since this station started, if that was vouched for.
+    vouched_generations: BTreeMap<SessionId, Term>,
     /// For the site's other stations.
     unsent_vouches: Vec<Vouch>,
     /// The highest mark for which each of the site's stations has vouched, this one included.
@@ -149,6 +151,7 @@ impl<P: Clone> Station<P> {
             answers: Vec::new(),
             unsynced_vouches: Vec::new(),
             unsent_vouches: Vec::new(),
+            vouched_generations: BTreeMap::new(),
             vouched: BTreeMap::new(),
             checked: BTreeSet::new(),
             discards_lost_records: false,
@@ -187,6 +190,7 @@ impl<P: Clone> Station<P> {
         let (mut check, mut is_refused) = (None, false);
         let may_act = match request {
             HostRequest::Holdings(holdings) => return self.on_holdings(now, *holdings),
+            HostRequest::Mark(rank) => return self.on_mark(session, rank),
             HostRequest::FromStation(other, message) => return self.on_catch_up(now, from, other, *message),
             HostRequest::Refill(ref refill) if refill.start != self.start => return,
             HostRequest::Refill(_) if !self.is_initialized() && !self.is_whole(&session) => {

@@ -69,6 +69,7 @@ impl StationRecord {
             HostRequest::Read
             | HostRequest::Check(_)
             | HostRequest::Holdings(_)
+            | HostRequest::Mark(_)
             | HostRequest::FromStation(..) => {}
             HostRequest::Note { rank, last_effect, mut stations, is_relied_on, .. } => {
                 if self.note(session, rank) {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::Station;
+use super::{Change, Station, StationRecord};
 use crate::wire::{Unreleased, Vouch};
-use crate::{End, SessionId, Term};
+use crate::{End, Rank, SessionId, Term};
 
 impl<P: Clone> Station<P> {
     /// Call it for each note that has been taken. The vouch counts, here too, only once the record is synced.
@@ -18,6 +18,24 @@ impl<P: Clone> Station<P> {
         let knows_all = record.stations.iter().all(|it| known.contains(it) || self.site.revoked.contains(it));
         if record.covers(mark) && knows_all && self.may_show(session, mark.generation) {
             self.unsynced_vouches.push((self.awaited.get(&session).copied(), Vouch { session, mark }));
+            self.vouched_generations.insert(session, mark.generation);
+        } else {
+            self.vouched_generations.remove(&session);
+        }
+    }
+
+    /// It only raises a mark for which a source's note has been vouched, and so never opens, refills or grants anything.
+    pub(super) fn on_mark(&mut self, session: SessionId, mark: Rank) {
+        let rises = |it: &StationRecord| it.generation == mark.generation && it.mark < Some(mark);
+        if self.vouched_generations.get(&session) == Some(&mark.generation)
+            && self.records.get(&session).is_some_and(|it| it.is_relied_on && rises(it))
+            && self.site.is_current_for(session, &BTreeSet::new())
+            && self.may_show(session, mark.generation)
+        {
+            self.records.entry(session).and_modify(|record| record.raise_mark(mark));
+            self.changed.entry(session).or_insert(Change::Mark);
+            self.awaited.insert(session, self.ticket);
+            self.unsynced_vouches.push((Some(self.ticket), Vouch { session, mark }));
         }
     }
 

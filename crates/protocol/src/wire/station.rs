@@ -42,6 +42,8 @@ pub enum HostRequest {
     Refill(Box<Refill>),
     /// From the site's station with this number. It is about no one session.
     FromStation(u32, Box<PeerStationMessage>),
+    /// The session has been committed this far, and only the station's vouch is waited for. It is not answered.
+    Mark(Rank),
 }
 
 /// A note from a source that has its lease, and has seen that the record needs it. So it covers all that was shown before.

@@ -76,3 +76,12 @@ fn a_fence_passes_on_only_what_no_station_is_about_to_release() {
         stage.expect_exact_service(pid);
     }
 }
+
+#[test]
+fn a_source_is_spared_most_answers_while_the_station_releases() {
+    let (mut stage, pid) = watching_at_a_station();
+    let linked = stream(&mut stage, pid, 500, Stage::answers_from_stations);
+    stage.is_site_link_cut = true;
+    let cut = stream(&mut stage, pid, 500, Stage::answers_from_stations);
+    assert!(linked < cut / 3, "{linked}, {cut}");
+}

@@ -25,7 +25,7 @@ use crate::wire::{Reason, Refusal, StationReport, TAKEN_OVER};
 use crate::{Index, Rank, StationId};
 
 impl Source {
-    pub(super) fn emit(&mut self, ctx: &mut Context, member: &mut Member, in_range: bool) {
+    pub(super) fn emit(&mut self, ctx: &mut Context, member: &mut Member, in_range: bool, tick: bool) {
         let cannot_move = !in_range && self.cannot_move_into_range(ctx.now, member);
         let stations = &mut self.stations;
         stations.observe(ctx, member);
@@ -44,7 +44,7 @@ impl Source {
             _ => {}
         }
         self.send_messages(ctx, member, in_range);
-        self.stations.send_notes(ctx, &member.consensus);
+        self.stations.send_notes(ctx, &member.consensus, tick);
     }
 
     /// Whether the answer can do no more than let messages leave, which [`send_noted`](Self::send_noted) sees to.

@@ -28,6 +28,8 @@ const SLOW_NOTE: Duration = Duration::from_millis(40);
 #[derive(Default)]
 pub(in crate::source) struct Unnoted {
     messages: VecDeque<Message>,
+    /// Those before `messages`, which their stations have released. No poll need look through them.
+    released: VecDeque<Message>,
     sent_ahead: SentAhead,
     /// What the source before this one was holding at its fence.
     inherited: VecDeque<(Rank, ClientId, Emit)>,
@@ -71,14 +73,18 @@ impl Unnoted {
         let (now, shown, clients) = (ctx.now, std::mem::take(&mut ctx.shown), member.local_clients());
         let Some(lease) = lease else {
             self.sent_ahead.noted.clear();
+            self.released.clear();
             return self.messages.clear();
         };
         ctx.lease = lease;
-        while self.messages.pop_front_if(|it| now.since(it.since) > MESSAGE_LIFE).is_some() {}
+        self.released.extend(std::iter::from_fn(|| self.messages.pop_front_if(|it| it.is_released())));
         let mut leaving = Vec::new();
-        while let Some(message) = self.messages.pop_front_if(|it| stations.is_noted(it.rank)) {
-            self.was_slow = now.since(message.since) >= SLOW_NOTE;
-            self.sent_ahead.on_noted(now, message, &mut leaving);
+        for queue in [&mut self.released, &mut self.messages] {
+            while queue.pop_front_if(|it| now.since(it.since) > MESSAGE_LIFE).is_some() {}
+            while let Some(message) = queue.pop_front_if(|it| stations.is_noted(it.rank)) {
+                self.was_slow = !message.is_released() && now.since(message.since) >= SLOW_NOTE;
+                self.sent_ahead.on_noted(now, message, &mut leaving);
+            }
         }
         self.sent_ahead.take_due(ctx, clients, &mut leaving);
         self.send_each(ctx, &mut leaving, &mut on_held);
@@ -91,7 +97,7 @@ impl Unnoted {
                 self.reports.on_made(client, emit);
             }
             let message = Message { rank, since: now, client, shown, at_station: AtStation::NotSent };
-            if stations.await_note(rank) {
+            if stations.await_vouches(rank) {
                 self.sent_ahead.on_noted(now, message, &mut leaving);
                 self.send_each(ctx, &mut leaving, &mut on_held);
             } else {
@@ -101,14 +107,19 @@ impl Unnoted {
         if member.ledger().is_some_and(|it| it.closure == Closure::Open) {
             self.sent_ahead.send(ctx, &mut self.messages, || stations.to_vouch());
         }
+        if let Some(message) = self.messages.iter().rfind(|it| !self.sent_ahead.is_left_to_station(it)) {
+            stations.await_note(message.rank);
+        }
         self.send_inherited(ctx, stations);
         // With no station answering, a client must hear nothing.
         self.reports.retain(|client| clients.contains_key(&client) && stations.all_silent(now).is_none());
-        if self.messages.front().is_some_and(|it| self.was_slow || ctx.is_due(it.since + SLOW_NOTE)) {
+        let oldest = self.messages.iter().find(|it| !it.is_released());
+        if oldest.is_some_and(|it| self.was_slow || ctx.is_due(it.since + SLOW_NOTE)) {
             self.reports.take_unsent().for_each(|(client, emit)| ctx.reply(client, HostMessage::Emit(emit)));
         }
     }
 
+    /// Whether no client is waiting for anything here.
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty() && self.sent_ahead.noted.is_empty()
     }

@@ -76,6 +76,20 @@ fn a_message_needs_this_stations_sync_and_the_others_vouch() {
 }
 
 #[test]
+fn a_bare_mark_is_synced_and_vouched_for_only_after_a_note_of_its_generation_and_is_not_answered() {
+    let (mut station, mark) = (serving(), rank(Term(0), 7));
+    station.vouched_generations.clear();
+    assert_eq!(send(&mut station, ms(0), HostRequest::Mark(mark)), []);
+    send(&mut station, ms(0), known_note(rank(Term(0), 6)));
+    sync(&mut station);
+    assert_eq!(send(&mut station, ms(0), HostRequest::Mark(rank(LATER, 7))), []);
+    assert!(matches!(send(&mut station, ms(0), HostRequest::Mark(mark))[..], [StationAction::Write { .. }]));
+    assert!(!releases(&station, 7, &[1]));
+    assert_eq!(sync(&mut station), []);
+    assert_eq!(station.take_vouches(), [Vouch { session: SESSION, mark }]);
+}
+
+#[test]
 fn no_vouch_counts_from_another_generation_a_revoked_station_or_one_with_this_ones_number() {
     let mut station = serving();
     hear(&mut station, 1, rank(Term(0), 9));
@@ -93,12 +107,16 @@ fn a_station_that_is_in_doubt_or_has_shut_the_generation_out_neither_vouches_nor
     let close = HostRequest::Facts { generation: Term(0), facts: discarded.into() };
     for request in [None, Some(grant), Some(close)] {
         let mut station = serving();
+        send(&mut station, ms(0), known_note(rank(Term(0), 5)));
+        sync(&mut station);
         hear(&mut station, 2, rank(Term(0), 6));
         assert!(releases(&station, 6, &[2]));
         match request {
             Some(request) => _ = send(&mut station, ms(0), request),
             None => station.checked.clear(),
         }
+        sync(&mut station);
+        assert_eq!(send(&mut station, ms(0), HostRequest::Mark(rank(Term(0), 7))), []);
         send(&mut station, ms(0), known_note(rank(Term(0), 6)));
         sync(&mut station);
         assert!(station.take_vouches().is_empty() && !releases(&station, 6, &[2]));

@@ -259,6 +259,10 @@ impl Stage {
             .count()
     }
 
+    pub fn answers_from_stations(&self) -> usize {
+        self.in_flight.iter().filter(|(_, it)| matches!(it, Packet::FromStation(..))).count()
+    }
+
     /// How many messages are on their way from a source that has fenced to its successor.
     pub fn being_passed_on(&self) -> usize {
         let count = |(_, packet): &(u64, Packet)| match packet {

@@ -52,7 +52,7 @@ fn a_source_without_its_lease_refills_nothing() {
         let (_, consensus, now) = winner_before_a_lease_ends(&Crew::founding(&spec()));
         let mut site = emptied_after_the_other_answered();
         hear_at(&mut site, 20, 1, noted(5));
-        site.stations.send_notes(&mut site.host.at(ms(now - earlier), spec().id()), &consensus);
+        site.stations.send_notes(&mut site.host.at(ms(now - earlier), spec().id()), &consensus, false);
         site.actions().iter().any(|it| {
             matches!(it, Action::SendToStation { message, .. } if matches!(message.request, HostRequest::Refill(_)))
         })
