@@ -184,6 +184,11 @@ impl Driver {
         self.node.saved_through(now, session, client, hello)
     }
 
+    /// Whether this host is the session's source, and no handover is near or just over. A delay would add to its pause.
+    pub fn may_delay_inputs(&self, now: Time, session: SessionId) -> bool {
+        self.node.may_delay_inputs(now, session)
+    }
+
     /// The bundles that some base or log on this host may name, whatever state its session is in.
     pub fn bundles(&self) -> BTreeSet<BundleHash> {
         self.node.bundles().collect()

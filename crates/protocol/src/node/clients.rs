@@ -47,6 +47,11 @@ impl Node {
         }
     }
 
+    pub fn may_delay_inputs(&self, now: Time, session: SessionId) -> bool {
+        let source = self.replicas.get(&session).and_then(|it| it.source.as_ref());
+        source.is_some_and(|it| it.is_between_handovers(now))
+    }
+
     pub fn saved_through(
         &self,
         now: Time,

@@ -12,6 +12,8 @@ use crate::{ClientId, Event, Exclusion, HostId, Note, Notice, Ran, Seq, ServiceA
 
 /// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
 const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
+/// By then a new source's clients have all found it.
+const SETTLED_AFTER: Duration = Duration::from_millis(100);
 const LONGEST_RETRY: Duration = Duration::from_secs(8);
 
 impl Source {
@@ -58,6 +60,10 @@ impl Source {
     /// Whether it is serving, and has nothing that waits for its copy or its log.
     pub fn is_steady(&self) -> bool {
         !self.needs_review && self.pipeline.as_ref().is_some_and(Pipeline::is_steady)
+    }
+
+    pub fn is_between_handovers(&self, now: Time) -> bool {
+        now.since(self.since) > SETTLED_AFTER && !self.placement.is_fence_near(now)
     }
 
     /// When a steady source next runs a batch, if no event comes.
