@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::pipeline::Pipeline;
 use super::{Source, upgrade};
 use crate::context::Context;
-use crate::member::Member;
+use crate::member::{Member, Projection};
 use crate::timing::FIRST_TURN_RETRY;
 use crate::wire::{CallNews, Inputs};
 use crate::{ClientId, Event, Exclusion, HostId, Note, Notice, Ran, Seq, ServiceAnswer, Term, Time, Usage};
@@ -16,6 +16,17 @@ const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
 const SETTLED_AFTER: Duration = Duration::from_millis(100);
 const LONGEST_RETRY: Duration = Duration::from_secs(8);
 
+/// A term begins with an empty entry. Waiting for the copy to pass that would add a round to the pause.
+fn has_run_every_turn(copy: &Projection, member: &Member) -> bool {
+    let (consensus, end) = (&member.consensus, member.consensus.end());
+    let before_term = consensus.log().outline.position(end.index - 1).filter(|it| it.term < consensus.term());
+    copy.is_at(end)
+        || (end.term == consensus.term()
+            && copy.is_fed_to(end.index)
+            && before_term.is_some_and(|it| copy.is_at(it))
+            && member.is_confirmed())
+}
+
 impl Source {
     /// Opens the pipeline if it can be. Returns whether it is open.
     pub fn open(&mut self, now: Time, member: &mut Member) -> bool {
@@ -23,7 +34,7 @@ impl Source {
             self.drop_pipeline(member);
         }
         if self.pipeline.is_none()
-            && let Some(copy) = member.copy().filter(|copy| copy.is_at(member.consensus.end()))
+            && let Some(copy) = member.copy().filter(|copy| has_run_every_turn(copy, member))
         {
             self.pipeline = Some(Pipeline::open(now, copy, &member.consensus, self.has_stray_call));
             member.reopen_hellos();
