@@ -30,8 +30,8 @@ impl Telemetry {
         Self { metrics: Metrics::new(), feed: Feed::new(), environment, clock }
     }
 
+    /// It is left to the caller to [log](log_notice).
     pub fn notice(&self, session: SessionId, notice: Notice) {
-        log(session, &notice);
         self.metrics.count(&notice);
         self.environment.observe(session, &notice);
         self.record(session, FeedEvent::Notice(notice));
@@ -60,7 +60,7 @@ impl Telemetry {
 }
 
 /// The message is the notice's name, so that a log can be searched by it.
-fn log(session: SessionId, notice: &Notice) {
+pub(crate) fn log_notice(session: SessionId, notice: &Notice) {
     let whole = format!("{notice:?}");
     let (name, detail) = whole.split_at(whole.find([' ', '(']).unwrap_or(whole.len()));
     let detail = detail.trim_start();
