@@ -50,7 +50,8 @@ fn with_host_1_elected_during_host_0s_lease(stage: Stage) -> Stage {
 fn expect_to_emit_in_turn(stage: &mut Stage, old: usize, new: usize) {
     let emitted = stage.emissions.len();
     stage.mute = Some(new);
-    stage.run(600);
+    // A source that was frozen with a heartbeat on its way has measured a long round trip, and has a longer lease.
+    stage.run(1000);
     let mut hosts: Vec<_> = stage.emissions[emitted..].iter().map(|&(_, host, _)| host).collect();
     hosts.dedup();
     assert_eq!(hosts, [old, new]);
