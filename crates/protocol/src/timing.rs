@@ -232,3 +232,14 @@ const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
 pub fn time_to_drain(bytes: usize) -> Duration {
     PROXY_TIME_PER_BYTE.mul_f64(bytes as f64).min(PROXY_DRAINS_WITHIN)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ticks_fall_on_common_times_and_a_little_lateness_does_not_add_up() {
+        let after = |micros| tick_after(Time::at(Duration::from_micros(micros))).since(Time::ZERO);
+        assert_eq!([0, 700, 2400, 2600, 4999].map(after), [25, 25, 25, 30, 30].map(ms));
+    }
+}
