@@ -34,6 +34,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Undoing a failed turn](undoing-a-turn.md) | After a failure the source keeps a checkpoint for 5 s, so failures in a row cost one copy |
 | [Restoring a saved session](restoring.md) | The operator's machine replays the save and uploads an ordinary base |
 | [Names in the cluster file](stable-names.md) | Sites and hosts have stable names, and an edit that would change their meaning is refused |
+| [Commands on many sessions](many-sessions.md) | Each session goes through the command for one, and a second run carries on |
+| [Watching a fleet](watching-a-fleet.md) | The console asks what `status` asks, and says how old and how whole its answer is |
 | [Upgrading a running cluster](upgrading-a-running-cluster.md) | A build speaks two versions, and a session uses the later only once it has committed it |
 | [Changing a running cluster](configuration.md) | The cluster file is signed and versioned, and every process takes a newer one from any peer |
 | [Clocks that are wrong](wrong-clocks.md) | Credentials expire by a time on which two machines agree, and never by one clock alone |
@@ -141,7 +143,9 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Simulation](simulation.md) | Seeded runs of the real protocol, with an oracle that checks each packet as it leaves |
 | [Simulating clients and operators](simulating-incidents.md) | Half of the seeds add their actions, judged by an independent replay of the log |
 | [Judging overload in virtual time](dry-runs.md) | `statite dry-run` runs the production code over modelled apps and links |
-| [A dry run whose stations release messages](dry-run-with-the-link.md) | Set aside. It misses the limit on the median by 0.18 ms, and strands a session in one drawn sky |
+| [A dry run whose stations release messages](dry-run-with-the-link.md) | It judges the median latency free of any machine's noise |
+| [Placement that prices load](pricing-load.md) | A successor costs more the more traffic is booked on it |
+| [Losing a whole plane](losing-a-plane.md) | Crews are not spread over three planes by default, since a third of hops would then be far |
 | [Judging overload in real runs](judging-overload.md) | Overloads are computed from the scenario, and excuse only the sessions that are refused in them |
 | [Ordinary life in a scenario](ordinary-life.md) | Opens, closes, growth and imperfect links excuse nothing, and memory must come back by the operating system's count |
 | [The reference app](reference-app.md) | Every turn's output carries its host calls' results, so divergence is checked from outside |
