@@ -119,6 +119,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Which measures against stalls pay](what-paid.md) | All five stay. The evidence is good for one, fair for one and weak for three |
 | [Where a host runs its turns](live-path.md) | On the live thread only while that has time to spare. Core affinity is gone. Half the cost was missed |
 | [One tick for a station's clients](one-tick.md) | Event loops and one connection to each host made stations cheaper, and not hosts |
+| [Moving a tick in one piece](whole-ticks.md) | Routine events poll nothing, turns and syncs wait for the rest of their tick, and a follower syncs on its live thread |
+| [The host's tick](the-hosts-tick.md) | A busy source takes two ticks together. It is about a tenth cheaper and has a shorter tail, and the targets for cost are still missed |
 | [Headsets at a station](headsets-at-a-station.md) | What an input costs on a WebSocket, and a scenario with 65 headsets at one station |
 | [The ground holds the log's tail](ground-tail/README.md) | Not chosen. Its prototype halved the median and left the pause, and its model has a silent loss |
 | [Joining a round's messages](joining-messages.md) | One buffer for each peer and lane, with no measurable gain |

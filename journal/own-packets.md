@@ -54,7 +54,7 @@ Two alternating pairs of `cost.toml`, 30 s each, on 32 quiet cores with under 1 
 | Longest pause, ms | 6.5, 7.1 | 6.6, 6.6 |
 | Sends for each input | 1.62 | 1.75 |
 
-So hosts cost 6% less, as [had been estimated](unreleased/whole-ticks.md#what-to-try-next), and stations 13% less. `quinn` fell from 10% of the live threads to between 1 and 3. The ground links carry 3% more bytes.
+So hosts cost 6% less, as [had been estimated](whole-ticks.md#what-to-try-next), and stations 13% less. `quinn` fell from 10% of the live threads to between 1 and 3. The ground links carry 3% more bytes.
 The busiest live thread still runs 97% of the time: it does more rounds, with less in each, which is why there are more sends and less waiting.
 
 `lossy.toml` ran once, for 30 s, with no run of the parent beside it. Every input was served and nobody was refused. Its pause p95 was 15.8 ms, beside a control of 18.3.

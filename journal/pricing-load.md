@@ -40,7 +40,7 @@ At 600 sessions the pause is 3.06 ms with it and 3.05 without. No successor is l
 
 ## Dry runs
 
-These are whole runs of `europe.toml`, at `c53b23a4` with the first commit of [whole ticks](unreleased/whole-ticks.md). Each took about 16 minutes on one core. None was made without the price.
+These are whole runs of `europe.toml`, at `c53b23a4` with the first commit of [whole ticks](whole-ticks.md). Each took about 16 minutes on one core. None was made without the price.
 
 | Seed | Handovers | Refusals | Late successors | Longest wait, ms | Bases | Given up, MB |
 |---|---|---|---|---|---|---|

@@ -38,7 +38,7 @@ The rest is the time of the last change, which a write sets once in each of the 
 
 Flushes rose to fill the gap, since a thread that finishes sooner syncs again. So a new format for stations could gain about 0.3 ms, and only on a disk that is shared and full of requests.
 
-What can fall is the number of syncs, which is [the live thread's to decide](unreleased/whole-ticks.md).
+What can fall is the number of syncs, which is [the live thread's to decide](whole-ticks.md).
 
 ## The log's writer
 

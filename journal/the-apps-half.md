@@ -8,7 +8,7 @@ The first two were built for `b38d524f`, which [was never released](unreleased/R
 
 ## The problem
 
-[The last round](unreleased/whole-ticks.md) left the farm at 95 to 100 µs an input, and `cost.toml` at 50. Nobody had looked at the difference.
+[The last round](whole-ticks.md) left the farm at 95 to 100 µs an input, and `cost.toml` at 50. Nobody had looked at the difference.
 This is a profile of the farm's 18 northern sessions at `1e88d525`, over 12 s in which few bases moved, on 12 cores of a shared machine.
 
 | µs an input | |

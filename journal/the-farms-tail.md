@@ -63,7 +63,7 @@ No farm run showed a shorter pause. One pair of demos of 24 s on four cores favo
 | Stage | Now | Limit | What would close the gap |
 |---|---|---|---|
 | The log's sync and the station's, in series | 2.5 of the median | About 0.65: twice a write of 0.19 and a flush of 0.13 | A disk for each process, as real hosts have, or fewer requests |
-| The rest of the median | 3 to 4 | 0.5 for the tick, the turn and the site's link | Cheaper rounds: [whole ticks](unreleased/whole-ticks.md) |
+| The rest of the median | 3 to 4 | 0.5 for the tick, the turn and the site's link | Cheaper rounds: [whole ticks](whole-ticks.md) |
 | The fence | 6.1 at p50 | The hop, 3.6 | [Its steps](unreleased/what-a-pause-is-made-of.md) were not changed |
 | The control | 8 at p95, and 8.6 with no disk | About 1 | A live thread with time to spare |
 

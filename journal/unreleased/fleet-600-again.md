@@ -47,7 +47,7 @@ The idle bare path ran for only 10 to 30 s. The results have run 8's report and 
 ## Why half the machines are too few
 
 In run 3 the hosts took 64 cores, the lab 35, and the rest of the system about 35, mostly for the tunnels that carry the machines' traffic. That is 70% of 192.
-On one such machine, the threads that run turns waited for a core twice as long as they ran. An input cost 109 µs under load, where the run of 600 had 106: [what one machine gained](whole-ticks.md) does not show here.
+On one such machine, the threads that run turns waited for a core twice as long as they ran. An input cost 109 µs under load, where the run of 600 had 106: [what one machine gained](../whole-ticks.md) does not show here.
 A likely reason is that a process has only a few sessions of each site, so there is little to batch.
 
 These were each tried once for 25 or 30 s on 24 machines, with no fault:

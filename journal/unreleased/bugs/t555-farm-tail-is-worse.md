@@ -19,7 +19,7 @@ These are alternating runs on 32 quiet cores, with seeds 76100 to 76102. No run 
 
 So the farm costs 0.77 times as much, and `cost.toml` 0.66 times.
 
-The control rose with the pause, so these are stalls and not the fence. [The pairs of `7a2ed8bb`](../whole-ticks.md#against-the-release), on another machine, paused for 10.4, 7.0 and 7.1 ms, with a control of 4.6 in the worst.
+The control rose with the pause, so these are stalls and not the fence. [The pairs of `7a2ed8bb`](../../whole-ticks.md#against-the-release), on another machine, paused for 10.4, 7.0 and 7.1 ms, with a control of 4.6 in the worst.
 Either a later change brought the stalls in, or the new live path suffers more than the old on some machines.
 
 One more run, on a third machine, had 957 stalls for each session-hour, with syncs of up to 24 ms and rounds of up to 23. Its slowest catch-up took 0.62 s, so [hurried replay](t552-slow-base-makes-a-late-successor.md) never began.

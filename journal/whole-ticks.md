@@ -1,12 +1,12 @@
-*This is about commit `b38d524f`, which [was never released](README.md).*
-
 # Moving a tick through a host in one piece
 
 A host waits up to 300 µs for the rest of a tick, sends each peer one message, and syncs on the live thread if that has the time. Seven of a steady session's nine events in a tick no longer poll it.
 
+This was built for `b38d524f`, which [was never released](unreleased/README.md). [The last section](#brought-back) is about bringing it back, and all others are from then.
+
 **It saves about a quarter on `cost.toml` and an eighth on the farm, and every target was missed.**
 
-| | [Before](../live-path.md) | Now | Target |
+| | [Before](live-path.md) | Now | Target |
 |---|---|---|---|
 | `cost.toml`, µs an input | 66 | 49 to 53 | 33 |
 | `farm.toml`, µs an input | 119 | 99 to 111 | 70 |
@@ -16,12 +16,12 @@ A host waits up to 300 µs for the rest of a tick, sends each peer one message, 
 | `dense.toml` | Collapses | Served for 20 s, with a median of 6.7 ms above the floor | Every promise |
 
 These are short single runs on three quiet 32-core machines, whose speeds differed by about 15%. They are not alternating pairs with the earlier commit.
-Each change was turned off by a temporary switch, which is not in the history. [docs/results](../../docs/results/README.md) has the latest figures.
+Each change was turned off by a temporary switch, which is not in the history. [docs/results](../docs/results/README.md) has the latest figures.
 
 ## Against the release
 
 Three alternating pairs on 32 quiet cores, with seeds 66100 to 66102. No run had over 4 s stolen. Every input was served, with no refusal. The farm ran for 200 s, with 39 handovers, and `cost.toml` for 40 s.
-These include all changes since the release, stations and [the lab's fewer polling threads](../relay-threads.md) among them.
+These include all changes since the release, stations and [the lab's fewer polling threads](relay-threads.md) among them.
 
 | | `bf8c219` | `7a2ed8bb` |
 |---|---|---|
@@ -153,3 +153,22 @@ A source's live thread on the farm is still 80 to 90% busy. QUIC has about 20% o
 - `statite plan`'s cost model is still fitted to the earlier threads.
 - A session that uses workers is polled for every event.
 - With five to eight runnable threads for each core, three of the host's tests failed once each: two sources were fenced, as too slow and as unheard, and one effect came late. The cause was not proved.
+
+## Brought back
+
+It returned in `8b940e04`, with the log's new batches and [the cache of blocks](block-cache.md) turned on. Outputs now wait at the stations, so a tick has three more events: two answers and a word of release.
+
+- Those are routine too, if an answer only raises the mark and no effect or call is owed. The source then sends what has been noted, and nothing else.
+- A routine event used to send Raft's messages at once. Now it only marks the replica, which sends once in the round. The test for being steady also runs once, against what the last poll left.
+
+One run each on 32 quiet cores, with a sky twice as fast and about ten handovers. Times are in ms.
+
+| | Hosts, µs an input | Median above the floor | Control p95 | Pause p50, worst | Busiest live thread | Stolen, s |
+|---|---|---|---|---|---|---|
+| `cost.toml` before | 82, and 78 on another machine | 5.50 | 9.1 | 5.8, 9.0 | 98% | 2 |
+| After | 70 | 5.13 | 7.4 | 5.3, 7.4 | 97% | 1 |
+| `farm.toml` before | 124 | 6.7 | 14.2 | 8.8, 20.7 | 90% | 32 |
+| After | 119 | 5.9 | 11.4 | 6.3, 9.1 | 93% | 4 |
+
+So it gained about an eighth on `cost.toml` and 4% on the farm, which is half of what it did then. The farm's first run was disturbed, so its tail shows nothing. The parts were not timed apart again.
+The busiest live thread stayed saturated: it turned what it had saved into more and smaller rounds. [The host's tick](the-hosts-tick.md) goes on from there.
