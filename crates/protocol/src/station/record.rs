@@ -70,6 +70,7 @@ impl StationRecord {
             | HostRequest::Check(_)
             | HostRequest::Holdings(_)
             | HostRequest::Ping
+            | HostRequest::Mark(_)
             | HostRequest::FromStation(..) => {}
             HostRequest::Note { rank, last_effect, mut stations, is_relied_on, .. } => {
                 if self.note(session, rank) {

@@ -44,6 +44,8 @@ pub enum HostRequest {
     FromStation(u32, Box<PeerStationMessage>),
     /// Answered at once with a [`FromStation::Pong`], so that a slow disk is not taken for a dead station.
     Ping,
+    /// The session has been committed this far, and only the station's vouch is waited for. It is not answered.
+    Mark(Rank),
 }
 
 /// A note from a source that has its lease, and has seen that the record needs it. So it covers all that was shown before.
