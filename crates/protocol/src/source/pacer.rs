@@ -3,6 +3,9 @@
 //! Run at full speed, a backlog takes many times its session's share of every link to a follower, and so gets other
 //! sessions refused in turn. It should use only spare capacity. The sign that nothing is left is a standing queue:
 //! a follower's reports take longer to come back than they can. A live thread that is behind delays them too.
+//!
+//! Jitter also delays reports, but a lower rate would not help. A queue grows or drains over several reports, while
+//! jitter makes single ones stand out from both their neighbours. So that much delay is tolerated.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +30,10 @@ const TOLERATED_QUEUE: Duration = Duration::from_millis(4);
 /// each such round tolerates this much more, up to a limit that is still far too short to get a session refused.
 const ALLOWANCE_STEP: Duration = Duration::from_millis(1);
 const MOST_ALLOWANCE: Duration = Duration::from_millis(50);
+/// Evenly spread jitter is six times as wide as the mean by which a report stands out.
+const JITTER_WIDTH: u32 = 6;
+/// That mean is over about this many reports.
+const JITTER_SAMPLES: u32 = 16;
 /// A standing queue delays this many reports in a row. A burst or a late thread does not.
 const SAMPLES: usize = 3;
 /// A single report that is this much later still also counts as a queue, since waiting for more would take too
@@ -65,6 +72,8 @@ struct Path {
     /// The least round trips of this period and the one before.
     least: [Duration; 2],
     period_ends: Time,
+    /// By how much a round trip has stood out from both its neighbours, on average, and over how many.
+    jitter: (Duration, u32),
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -77,13 +86,15 @@ enum Signal {
 impl Pacer {
     pub fn on_round_trip(&mut self, now: Time, follower: MemberId, sample: Duration) {
         self.paths.retain(|_, path| now.since(path.heard_at) < 2 * BASELINE_LIFE);
-        let new = Path { latest: [sample; SAMPLES], heard_at: now, least: [sample; 2], period_ends: now };
+        let (latest, jitter) = ([sample; SAMPLES], Default::default());
+        let new = Path { latest, heard_at: now, least: [sample; 2], period_ends: now, jitter };
         let path = self.paths.entry(follower).or_insert(new);
         if now >= path.period_ends {
             (path.least, path.period_ends) = ([sample, path.least[0]], now + BASELINE_LIFE);
         }
         path.latest.rotate_right(1);
         (path.latest[0], path.least[0], path.heard_at) = (sample, sample.min(path.least[0]), now);
+        path.measure_jitter();
     }
 
     pub fn is_pacing(&self) -> bool {
@@ -145,7 +156,15 @@ impl Limit {
 }
 
 impl Path {
+    fn measure_jitter(&mut self) {
+        let ([after, middle, before], (mean, count)) = (self.latest, self.jitter);
+        let stands_out = middle.abs_diff(middle.clamp(before.min(after), before.max(after)));
+        let count = JITTER_SAMPLES.min(count + 1);
+        self.jitter = ((mean * (count - 1) + stands_out.min(MOST_ALLOWANCE)) / count, count);
+    }
+
     fn signal(&self, now: Time, allowance: Duration) -> Signal {
+        let allowance = allowance.max(MOST_ALLOWANCE.min(JITTER_WIDTH * self.jitter.0));
         let usual = self.least[0].min(self.least[1]) + allowance;
         let is_late = |sample: Duration| sample > usual + TOLERATED_QUEUE;
         let [newest, before, ..] = self.latest;
@@ -190,7 +209,6 @@ mod tests {
 
     /// T1733. The reference load is 880 kB a second.
     #[test]
-    #[should_panic(expected = "the backlog grew")]
     fn jitter_alone_never_lets_a_backlog_grow_for_a_whole_second() {
         let rates = rates_for_six_seconds(0, 30);
         let slowest =
