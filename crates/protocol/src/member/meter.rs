@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::delays::TurnTime;
 use crate::{Index, Outcome, Time, Usage};
 
 /// Rates are taken over at least this long.
@@ -57,6 +58,7 @@ pub(crate) struct Meter {
     turn_cost: Option<[f32; 2]>,
     /// Turns per second, smoothed.
     pub turn_rate: f32,
+    pub turn_time: TurnTime,
     pub forecast: Option<Forecast>,
 }
 
@@ -81,17 +83,19 @@ impl Meter {
         *self = Self {
             turn_cost: self.turn_cost,
             fitting: self.fitting,
+            turn_time: self.turn_time,
             since_base: self.since_base,
             ..Self::default()
         };
     }
 
-    pub fn worked(&mut self, Usage { busy, running, .. }: Usage, outcomes: &[Outcome]) {
+    pub fn worked(&mut self, now: Time, Usage { busy, running, .. }: Usage, outcomes: &[Outcome]) {
         if !outcomes.iter().any(Outcome::builds_state) {
             let turns = outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
             (self.busy, self.turns) = (self.busy + busy, self.turns + turns);
             self.since_base += running;
             if turns > 0 {
+                self.turn_time.note(now, busy, turns);
                 self.longest_orders[0] = self.longest_orders[0].max(running);
                 self.work = Work {
                     turns: self.work.turns.saturating_add(turns),

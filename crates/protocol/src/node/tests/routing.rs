@@ -182,6 +182,7 @@ fn a_report_from_an_earlier_copy_does_not_reach_the_present_one() {
         sets_soon: false,
         rejoin_at: None,
         via_site: false,
+        wants_pings: false,
         objections_left: Default::default(),
         bundle: None,
         term: Term(0),

@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::{Handover, Phase};
 use crate::context::Context;
 use crate::member::Member;
-use crate::source::follower_tracker::{Follower, FollowerTracker};
+use crate::source::Source;
+use crate::source::follower_tracker::Follower;
 use crate::source::pipeline::Pipeline;
 use crate::source::placement::Placement;
 use crate::timing::HAND_OVER_AFTER_COMPLAINT;
@@ -23,6 +24,10 @@ const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
 /// A source cannot tell whether the service is down or only its own path there, so after this long it lets another host
 /// try. While a service is down, each session that owes it an effect moves this often.
 const LONGEST_UNANSWERED: Duration = Duration::from_secs(30);
+/// With less than this of its window left, a source hands over even to a host that limps.
+const LAST_WINDOW: Duration = Duration::from_millis(1500);
+/// For this long, a source that has left because it limped is given the session back only out of need.
+const NO_RETURN_FOR: Duration = Duration::from_secs(10);
 
 /// Whether the planned fence can wait no longer.
 fn is_overdue(ctx: &Context, placement: &Placement) -> bool {
@@ -36,11 +41,10 @@ impl Handover {
         &mut self,
         ctx: &mut Context,
         member: &Member,
-        tracker: &FollowerTracker,
-        placement: &Placement,
-        pipeline: Option<&Pipeline>,
+        source: &Source,
         is_prepared: bool,
     ) {
+        let (tracker, placement, pipeline) = (&source.tracker, &source.placement, source.pipeline.as_ref());
         let (now, consensus) = (ctx.now, &member.consensus);
         let Phase::Waiting { possible_since, about_to_stop_since } = self.phase else { return };
         self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
@@ -52,7 +56,7 @@ impl Handover {
                 follower.current(now).is_some_and(|report| report.crew == consensus.crew().since);
             // To a source that limps, every follower's log seems late.
             let seems_late =
-                member.stalls.is_limping() && follower.is_streaming(now) && follower.has_hot_copy();
+                source.service.better_source() == Some(successor) && follower.is_streaming(now);
             knows_crew
                 && (follower.is_hot(now) || seems_late)
                 && !consensus.crew().is_joint()
@@ -61,9 +65,17 @@ impl Handover {
         let candidates: Vec<_> = tracker.iter().filter(can_lead).collect();
         let confirmation = pipeline.and_then(|it| it.life_cycle.confirmation.as_ref());
         let stays = confirmation.is_some_and(|it| it.is_listening(now)) && !is_overdue(ctx, placement);
+        let awaits_recovery = placement.next(now).is_some_and(|next| {
+            let limps = |&(it, follower): &(MemberId, &Follower)| {
+                source.service.limps(it) || follower.current(now).is_some_and(|it| it.has_left_limping)
+            };
+            placement.window(ctx.host.id, now) > LAST_WINDOW
+                && placement.early_cause(ctx).is_none()
+                && candidates.iter().any(|it| it.0.host() == next.to && limps(it))
+        });
         let possible = self
             .planned(ctx, member, &candidates, placement, possible_since.unwrap_or(now), is_prepared)
-            .filter(|_| !stays);
+            .filter(|_| !stays && !awaits_recovery);
         let possible_since = possible.map(|_| possible_since.unwrap_or(now));
         let (planned, about_to_stop_since) = (possible.flatten(), about_to_stop_since.unwrap_or(now));
         self.phase = if planned.is_some()
@@ -74,6 +86,12 @@ impl Handover {
         } else if let Some((to, why)) =
             planned.or_else(|| self.unplanned(ctx, member, &candidates, placement, pipeline))
         {
+            Phase::Stopping { to, why, since: now, possible_since }
+        } else if let Some(&(to, _)) = candidates.iter().find(|&&(it, follower)| {
+            source.service.better_source() == Some(it) && self.would_serve(now, member, it, follower)
+        }) {
+            self.left_limping_at = Some(now);
+            let why = placement.early_cause(ctx).unwrap_or(MoveCause::TooSlow);
             Phase::Stopping { to, why, since: now, possible_since }
         } else {
             Phase::Waiting { possible_since, about_to_stop_since: None }
@@ -152,18 +170,6 @@ impl Handover {
             })?;
             return Some((best, MoveCause::Unfit));
         }
-        if member.stalls.is_limping() {
-            // If every host stalls, a move would only add to their load.
-            let steady = lasting.clone().filter(|&&(it, follower)| {
-                follower
-                    .current(now)
-                    .is_some_and(|it| !it.has_stalled && !it.is_paused && !it.is_disk_stalled)
-                    && self.would_serve(now, member, it, follower)
-            });
-            if let Some(&(next, _)) = steady.max_by_key(|(it, _)| window(*it)) {
-                return Some((next, placement.early_cause(ctx).unwrap_or(MoveCause::TooSlow)));
-            }
-        }
         if pipeline
             .zip(member.ledger())
             .is_some_and(|(it, ledger)| it.unanswered_for(ledger) > LONGEST_UNANSWERED)
@@ -187,13 +193,15 @@ impl Handover {
         Some((reachable, if ctx.host.draining { MoveCause::Draining } else { complaint }))
     }
 
+    pub fn has_left_limping(&self, now: Time) -> bool {
+        self.left_limping_at.is_some_and(|at| now.since(at) < NO_RETURN_FOR)
+    }
+
     /// Whether clients are likely to be served by this candidate.
     fn would_serve(&self, now: Time, member: &Member, candidate: MemberId, follower: &Follower) -> bool {
         let is_heard = |client| follower.current(now).is_some_and(|report| report.hears(client));
         let is_avoided = self.avoided.is_some_and(|(host, until)| host == candidate.host() && now < until);
-        let is_limping = follower.current(now).is_some_and(|report| report.is_limping);
         !is_avoided
-            && !is_limping
             && (member.local_clients().is_empty() || member.local_clients().keys().any(is_heard))
     }
 }

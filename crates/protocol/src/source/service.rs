@@ -1,0 +1,152 @@
+//! Whether this source limps: inputs keep waiting here for something that they would not wait for on a follower.
+//!
+//! The comparison favours staying. The source's waits are taken tick by tick and must add up, while a follower is
+//! judged by its worst of the last seconds, doubled. So hosts that are all busy do not replace each other.
+
+use std::time::Duration;
+
+use super::Source;
+use super::follower_tracker::Follower;
+use crate::context::Context;
+use crate::member::Member;
+use crate::{HOT, MemberId, Time};
+
+/// Nobody would notice a shorter wait.
+const LATE: Duration = Duration::from_millis(20);
+/// A source limps once the avoidable waits beyond that add up to this. So the worse it is, the sooner it goes.
+const PATIENCE: Duration = Duration::from_millis(240);
+/// Any host stalls now and then, so one stall is never enough.
+const MOST_FOR_A_STALL: Duration = Duration::from_millis(200);
+/// When turns become longer, the source sees so first. This gives the followers' copies time to reach those turns.
+const MOST_FOR_TURNS: Duration = Duration::from_millis(80);
+/// A follower limps if it is later than twice the source by this much.
+const LIMPING_FOLLOWER: Duration = Duration::from_millis(100);
+/// Followers time the link between them for this long after the source's own links were last late.
+const PINGS_FOR: Duration = Duration::from_secs(1);
+/// A host that sets sooner than this is not worth a move.
+const WORTH_A_MOVE: Duration = Duration::from_secs(3);
+/// If the successor of a limping source limps within this, the trouble has moved with the session, which then stays
+/// for so long.
+const HELPS_WITHIN: Duration = Duration::from_secs(3);
+const STAYS_FOR: Duration = Duration::from_secs(60);
+
+/// What an input waits for on one host.
+#[derive(Clone, Copy)]
+struct Waits {
+    /// For the process to run at all.
+    stall: Duration,
+    /// For the turns that are ahead of it.
+    turns: Duration,
+    /// For the quickest voter's answer, beyond the light time.
+    links: Duration,
+}
+
+impl Waits {
+    /// By how many seconds these exceed the `other`'s, and are noticeable. Causes are compared one by one, since a long
+    /// queue takes long on any host, and would hide the stalls that have caused it.
+    fn beyond(self, other: Self) -> f32 {
+        let gain = |own: Duration, theirs: Duration, most: Duration| {
+            own.saturating_sub(theirs.saturating_mul(2)).min(most).as_secs_f32()
+                - theirs.saturating_sub(own).as_secs_f32()
+        };
+        gain(self.stall, other.stall, MOST_FOR_A_STALL)
+            + gain(self.turns, other.turns, MOST_FOR_TURNS)
+            + gain(self.links, other.links, PATIENCE / 2)
+            - LATE.as_secs_f32()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Service {
+    sampled_at: Time,
+    /// The sum of the avoidable waits, in seconds, and when it was last zero.
+    waited: f32,
+    well_at: Time,
+    /// The follower that gained most when any last did.
+    better: Option<MemberId>,
+    /// The followers whose stalls or links are far worse than this host's.
+    limping: Vec<MemberId>,
+    pings_until: Time,
+    stays_until: Time,
+}
+
+impl Service {
+    /// The follower to hand over to now, if the source limps.
+    pub fn better_source(&self) -> Option<MemberId> {
+        self.better.filter(|_| self.waited >= PATIENCE.as_secs_f32())
+    }
+
+    pub fn limps(&self, follower: MemberId) -> bool {
+        self.limping.contains(&follower)
+    }
+
+    /// From here, slow links of its own look like everyone's.
+    pub fn wants_pings(&self, now: Time) -> bool {
+        now < self.pings_until
+    }
+}
+
+impl Source {
+    /// Call it at each tick.
+    pub(super) fn judge_service(&mut self, ctx: &Context, member: &Member) {
+        let (now, crew) = (ctx.now, member.consensus.crew());
+        let sampled_at = std::mem::replace(&mut self.service.sampled_at, now).max(self.since);
+        let queued = self.pipeline.as_ref().map_or(0, |it| it.queued()) as u32;
+        let voters = || self.tracker.iter().filter(|(it, _)| crew.voters.contains(it));
+        let light = |it: MemberId| Some(2 * self.placement.light_time(it.host())?);
+        let excess = |trip: Duration, light: Option<Duration>| trip.saturating_sub(light.unwrap_or(trip));
+        // This host's own stall says nothing of its links.
+        let woke_at = Time::at(now.since(Time::at(ctx.host.delays.running_for(now))));
+        let lateness = |(it, follower): (MemberId, &Follower)| {
+            let asked_at = follower.report.as_ref().filter(|_| !follower.is_lost(now))?.echo;
+            Some(excess(follower.heard_at.since(asked_at.max(woke_at)), light(it)))
+        };
+        let own = Waits {
+            stall: ctx.host.delays.stall_after(sampled_at),
+            turns: member.copy().map_or(Duration::ZERO, |it| it.meter.turn_time.latest()) * queued,
+            links: voters().filter_map(lateness).min().unwrap_or_default(),
+        };
+
+        let gain = |(it, follower): (MemberId, &Follower)| {
+            let report = follower.report.as_ref().filter(|it| it.lag.is_some_and(|lag| lag <= HOT))?;
+            // No route between two followers is longer than the one through the source.
+            let light_to_other = voters().map(|(it, _)| light(it)).sum();
+            let to_other = report.delays.to_other_voter.map(|trip| excess(trip, light_to_other));
+            let theirs = Waits {
+                stall: report.delays.stall,
+                turns: report.delays.turn.saturating_mul(queued),
+                links: lateness((it, follower))?.min(to_other.unwrap_or(Duration::MAX)),
+            };
+            // Only a report that was asked for since can show that it has not met the same trouble.
+            let is_news = report.echo > self.service.well_at;
+            let could_serve = self.placement.window(it.host(), now) > WORTH_A_MOVE
+                && !self.placement.is_excluded(it.host())
+                && !report.is_paused
+                && !report.is_disk_stalled;
+            could_serve.then(|| (it, own.beyond(theirs), is_news))
+        };
+        let best = voters().filter_map(gain).max_by(|a, b| a.1.total_cmp(&b.1));
+        let usual = 2 * (ctx.host.delays.stall(now) + own.links) + LIMPING_FOLLOWER;
+        let limps = |&(it, follower): &(MemberId, &Follower)| {
+            let stall = follower.report.as_ref().map(|it| it.delays.stall);
+            stall.max(lateness((it, follower))) > Some(usual)
+        };
+
+        let service = &mut self.service;
+        service.limping = voters().filter(limps).map(|(it, _)| it).collect();
+        if own.links > LATE {
+            service.pings_until = now + PINGS_FOR;
+        }
+        let gain = best.map_or(-LATE.as_secs_f32(), |(_, gain, _)| gain);
+        // The room above the limit keeps the finding for the few ticks that a fence may need.
+        service.waited = (service.waited + gain).clamp(0.0, 1.5 * PATIENCE.as_secs_f32());
+        if service.waited == 0.0 {
+            service.well_at = now;
+        }
+        service.better = best.filter(|it| it.2 && now >= service.stays_until).map(|(it, ..)| it);
+        let has_left = |(_, it): (_, &Follower)| it.report.as_ref().is_some_and(|it| it.has_left_limping);
+        if service.better_source().is_some() && now < self.since + HELPS_WITHIN && voters().any(has_left) {
+            (service.better, service.stays_until) = (None, now + STAYS_FOR);
+        }
+    }
+}
