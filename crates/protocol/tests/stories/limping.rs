@@ -1,8 +1,152 @@
 //! A host that is alive and much slower than the others should be replaced. Hosts that are all slow should stay.
 
-use statite_protocol::Notice;
+use std::time::Duration;
 
-use crate::stage::Stage;
+use raft::eraftpb::MessageType::MsgRequestPreVote;
+use statite_protocol::{MoveCause, Notice};
+
+use crate::stage::{Fate, Stage, is_raft};
+
+#[derive(Clone, Copy, Debug)]
+enum Limp {
+    /// The process runs for 10 ms in every 50.
+    Stutter,
+    /// Its links to other hosts become 30 ms longer, too gradually for an election.
+    Lag,
+    /// It needs one and a half cores.
+    Processor,
+    Disk,
+}
+
+fn limp(stage: &mut Stage, hosts: &[usize], how: Limp, milliseconds: u64) {
+    for elapsed in 0..milliseconds {
+        for &host in hosts {
+            match how {
+                Limp::Stutter => stage.hosts[host].frozen = (elapsed + 17 * host as u64) % 50 >= 10,
+                Limp::Lag => stage.mesh.lag_at[host] = stage.mesh.lag_at[host].max(30.min(elapsed / 4)),
+                Limp::Processor => stage.hosts[host].turn_cost = Duration::from_millis(3),
+                Limp::Disk => stage.hosts[host].sync_interval = 60,
+            }
+        }
+        stage.run(1);
+    }
+    hosts.iter().for_each(|&host| stage.hosts[host].frozen = false);
+}
+
+fn fences(stage: &Stage) -> Vec<MoveCause> {
+    let cause =
+        |(_, it): &(usize, Notice)| if let Notice::Fencing { why, .. } = it { Some(*why) } else { None };
+    stage.notices.iter().filter_map(cause).collect()
+}
+
+#[test]
+fn a_source_that_limps_hands_over_within_a_second() {
+    for how in [Limp::Stutter, Limp::Lag, Limp::Processor] {
+        let mut stage = Stage::serving();
+        limp(&mut stage, &[0], how, 1000);
+        assert_eq!(fences(&stage), [MoveCause::TooSlow], "{how:?}");
+        assert!(stage.source() != Some(0) && stage.worst_wait < 250, "{how:?}: {} ms", stage.worst_wait);
+        limp(&mut stage, &[0], how, 300);
+        stage.worst_wait = 0;
+        limp(&mut stage, &[0], how, 3000);
+        assert!(stage.worst_wait < 30, "{how:?}: inputs still wait for {} ms", stage.worst_wait);
+    }
+}
+
+#[test]
+fn a_source_whose_slow_disk_delays_nobody_stays() {
+    let mut stage = Stage::serving();
+    limp(&mut stage, &[0], Limp::Disk, 3000);
+    assert!(fences(&stage).is_empty() && stage.worst_wait < 30);
+}
+
+#[test]
+fn nothing_moves_when_every_host_limps_alike() {
+    for how in [Limp::Stutter, Limp::Lag, Limp::Disk] {
+        let mut stage = Stage::serving();
+        stage.wanted = vec![0, 1, 2, 3];
+        limp(&mut stage, &[0, 1, 2, 3], how, 9000);
+        assert_eq!((fences(&stage), stage.voters(0)), (vec![], Some(vec![0, 1, 2])), "{how:?}");
+    }
+}
+
+/// Each host by itself runs for up to 60 ms, and then waits for a core. Most waits are short and a few are long.
+/// What its turns take by the clock changes tenfold.
+#[test]
+fn nothing_moves_among_hosts_that_are_only_busy() {
+    for longest_stall in [30, 80, 200] {
+        let (mut stage, mut changes_at) = (Stage::serving(), [0; 3]);
+        for now in 0..30_000 {
+            for (host, at) in changes_at.iter_mut().enumerate().filter(|(_, at)| **at <= now) {
+                let random = xxhash_rust::xxh3::xxh3_64_with_seed(&[host as u8], now + longest_stall);
+                let (share, host) = ((random % 1000) as f64 / 1000.0, &mut stage.hosts[host]);
+                host.frozen = !host.frozen;
+                host.turn_cost = Duration::from_micros(100 + (random >> 32) % 900);
+                *at = now + if host.frozen { share.powi(3) * longest_stall as f64 } else { share * 60.0 } as u64;
+            }
+            stage.run(1);
+        }
+        assert_eq!(fences(&stage), [], "with stalls of up to {longest_stall} ms");
+    }
+}
+
+#[test]
+fn a_session_whose_trouble_moves_with_it_moves_once() {
+    let mut stage = Stage::serving();
+    for elapsed in 0..20_000 {
+        let source = stage.source();
+        for (host, lag) in stage.mesh.lag_at.iter_mut().enumerate().filter(|_| elapsed % 4 == 0) {
+            *lag = if Some(host) == source { 30.min(*lag + 1) } else { lag.saturating_sub(1) };
+        }
+        stage.run(1);
+    }
+    assert_eq!(fences(&stage), [MoveCause::TooSlow]);
+}
+
+#[test]
+fn a_successor_that_limps_is_given_the_session_only_once_it_has_recovered() {
+    let mut stage = Stage::serving();
+    for elapsed in 0..4000 {
+        stage.hosts[1].frozen = elapsed % 300 < 200;
+        stage.wanted_source = (elapsed > 1000).then_some(1);
+        stage.run(1);
+    }
+    assert_eq!(fences(&stage), []);
+    stage.hosts[1].frozen = false;
+    stage.run(2500);
+    assert_eq!(fences(&stage), [MoveCause::Planned]);
+}
+
+#[test]
+fn a_host_that_was_too_slow_is_not_given_the_session_straight_back() {
+    let mut stage = Stage::serving();
+    stage.wanted_source = Some(0);
+    limp(&mut stage, &[0], Limp::Processor, 3000);
+    assert_eq!(fences(&stage), [MoveCause::TooSlow]);
+}
+
+#[test]
+fn a_backlog_does_not_hide_that_the_source_stutters() {
+    let mut stage = Stage::serving();
+    stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_micros(500));
+    stage.run(500);
+    (0..4000).for_each(|_| stage.offer());
+    limp(&mut stage, &[0], Limp::Stutter, 1000);
+    assert_eq!(fences(&stage), [MoveCause::TooSlow]);
+}
+
+#[test]
+fn one_stall_now_and_then_moves_nothing() {
+    let mut stage = Stage::serving();
+    stage.intercept(|_, _, body| if is_raft(body, MsgRequestPreVote) { Fate::Lose } else { Fate::Deliver });
+    for milliseconds in [100, 300, 200] {
+        stage.hosts[0].frozen = true;
+        stage.run(milliseconds);
+        stage.hosts[0].frozen = false;
+        stage.run(300);
+    }
+    assert_eq!((fences(&stage), stage.source()), (vec![], Some(0)));
+}
 
 /// The source runs for 20 ms in every 300, which is enough to keep its lease.
 #[test]

@@ -13,6 +13,8 @@ pub struct Mesh {
     pub far: Option<u64>,
     /// The milliseconds that every message between hosts takes beyond its light time.
     pub lag: u64,
+    /// The same for the messages to and from each host.
+    pub lag_at: [u64; 6],
     pub has_forwarder: bool,
     /// When each copy was sent.
     pub copies: Vec<u64>,
@@ -23,7 +25,11 @@ pub struct Mesh {
 
 impl Mesh {
     pub(super) fn delays(&self, from: usize, to: usize) -> bool {
-        self.lag > 0 || self.far(from, to).is_some()
+        self.lag + self.lag_at[from] + self.lag_at[to] > 0 || self.far(from, to).is_some()
+    }
+
+    pub(super) fn light_time(&self, from: usize, to: usize) -> u64 {
+        self.far(from, to).unwrap_or(HOP)
     }
 
     fn far(&self, from: usize, to: usize) -> Option<u64> {
@@ -34,7 +40,8 @@ impl Mesh {
         self.copies.extend(via.map(|_| now));
         let by_site =
             via.filter(|_| self.has_forwarder).map(|via| if via == pair[1] { 2 * HOP } else { 3 * HOP });
-        let takes = by_site.or(self.far(pair[0], pair[1])).unwrap_or(HOP) + self.lag;
+        let [from, to] = pair;
+        let takes = by_site.unwrap_or(self.light_time(from, to)) + self.lag + self.lag_at[from] + self.lag_at[to];
         let last = self.last_arrival.entry((message.session, pair)).or_default();
         *last = (now + takes).max(*last);
         self.in_flight.push((*last, pair, message));
