@@ -56,7 +56,6 @@ impl Delays {
     }
 
     /// The longest of the recent stalls.
-    #[allow(dead_code, reason = "a source that limps will ask")]
     pub fn stall(&self, now: Time) -> Duration {
         self.stalls.get(now).unwrap_or_default()
     }
@@ -66,7 +65,6 @@ impl Delays {
         self.last_stall.end.since(self.last_stall.start.max(time))
     }
 
-    #[allow(dead_code, reason = "a source that limps will ask")]
     pub fn running_for(&self, now: Time) -> Duration {
         now.since(self.last_stall.end)
     }
