@@ -31,6 +31,16 @@ pub trait Environment: Send + Sync {
         Duration::ZERO
     }
 
+    /// The same for an app that was started with these arguments.
+    fn least_turn_time_of(&self, _args: &[u8]) -> Duration {
+        self.least_turn_time()
+    }
+
+    /// The minimum duration of work that takes this long on the reference processor.
+    fn least_time(&self, _on_reference: Duration) -> Duration {
+        Duration::ZERO
+    }
+
     /// How many cores the copies share, if that is fewer than the operating system says.
     fn cores(&self) -> Option<u32> {
         None

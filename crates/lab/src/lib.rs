@@ -21,7 +21,6 @@
 //! never judges a promise by a host's own report.
 
 mod bare_path;
-mod calibration;
 mod clock;
 mod cluster;
 mod cores;

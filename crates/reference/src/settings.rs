@@ -60,6 +60,12 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The `compute_us` that these arguments were encoded with, if they are this app's.
+    pub fn compute_of(args: &[u8]) -> Option<std::time::Duration> {
+        let Args { filter_steps, .. } = bytemuck::try_pod_read_unaligned(args).ok()?;
+        Some(std::time::Duration::from_secs_f64(filter_steps as f64 / STEPS_PER_US / 1e6))
+    }
+
     /// The arguments with which to start a session.
     pub fn encode(&self) -> Bytes {
         let bytes = |mib: u32| u64::from(mib) << 20;

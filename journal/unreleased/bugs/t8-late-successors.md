@@ -27,7 +27,7 @@ One run each on 32 cores with nothing else of ours on them, all cut short.
 | `large-states.toml`, its kill at 50 s | As `b9ab5913` | 62001, 120 | 0.45, 0.45 | 13 ms, and 0.58 s at the kill | 0 | 11 |
 | `plane-pass.toml` | `b9ab5913` | 62010, 106 | Worst 2.4 | 2.3 s | 0 | 29 |
 | `slow-sky.toml` | As `b9ab5913` | 62002, 110 | 7.3, 32 | 69 s | 113 | 29 |
-| After [K370](k370-calibrated-hosts-too-slow.md), and other changes | `f67b0fed` | 62002, 70 | 10.6, 10.6 | 29 s | 25 | 27 |
+| After [K370](../../bugs/k370-calibrated-hosts-too-slow.md), and other changes | `f67b0fed` | 62002, 70 | 10.6, 10.6 | 29 s | 25 | 27 |
 | With half the sessions | `f67b0fed` | 62002, 110 | 0.71, 0.71 | 26 ms | 0 | 19 |
 
 All 16 sessions compute 1.65 times as much as the 8, whose hosts took 14.3 cores. So they need about 23, beside the lab's 9, and got 18.6. A copy that needs 85% of a core falls behind as soon as it waits for one.

@@ -62,7 +62,8 @@ fn new_trial(engine: Engine) -> Trial {
 fn count_cores(environment: &dyn Environment, counter: &mut CoreCounter) -> Cores {
     let cores = counter.count();
     // A copy that is slowed by sleeping takes no core meanwhile.
-    let sleeps = environment.speed() < 1.0 || !environment.least_turn_time().is_zero();
+    let least = environment.least_turn_time().max(environment.least_time(Trial::REFERENCE_TIME));
+    let sleeps = environment.speed() < 1.0 || !least.is_zero();
     match environment.cores() {
         Some(total) => Cores { total: total as f32, ..cores },
         None if sleeps => Cores { total: f32::INFINITY, ..cores },
@@ -79,12 +80,12 @@ fn measure(Dependencies { environment, engine, .. }: &Dependencies, trial: &mut 
     let empty = governor.stretch(work, environment.speed(), environment.least_turn_time() * EMPTY_TURNS);
 
     // The shortest run is the one least disturbed by interrupts. `empty` already includes any minimum time per turn.
-    let mut long = Duration::MAX;
+    let (mut long, least) = (Duration::MAX, environment.least_time(Trial::REFERENCE_TIME));
     for _ in 0..LONG_TURNS {
         let work = Stopwatch::start();
         trial.long_turn();
         statite_sys::give_way();
-        long = long.min(governor.stretch(work, environment.speed(), Duration::ZERO));
+        long = long.min(governor.stretch(work, environment.speed(), least));
         if long > LONGEST_TRIAL_TURN {
             break;
         }

@@ -165,10 +165,9 @@ impl Testbed {
         };
         let least_turn_time = cluster_spec.scenario.hosts.least_turn_time(host.host);
         let cores = cluster_spec.scenario.hosts.cores(host.host);
-        let calibration = cluster_spec.scenario.hosts.calibrated.then(crate::calibration::slowness);
-        let calibration = calibration.transpose().doing("time this machine's processor")?;
+        let calibrated = cluster_spec.scenario.hosts.calibrated;
         let conditions =
-            Conditions { speed: traits.speed, calibration, least_turn_time, cores, ..Conditions::default() };
+            Conditions { speed: traits.speed, calibrated, least_turn_time, cores, ..Conditions::default() };
         Ok(HostProcess::new(host, disk, conditions, launch))
     }
 

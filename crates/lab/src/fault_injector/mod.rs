@@ -124,12 +124,21 @@ impl Environment for FaultInjector {
     }
 
     fn speed(&self) -> f64 {
-        let Conditions { speed, calibration, .. } = *self.conditions.lock();
-        calibration.map_or(speed, |factor| speed.min(1.0) * factor)
+        self.conditions.lock().speed
     }
 
     fn least_turn_time(&self) -> Duration {
         self.conditions.lock().least_turn_time
+    }
+
+    fn least_turn_time_of(&self, args: &[u8]) -> Duration {
+        let compute = statite_reference::Settings::compute_of(args).unwrap_or_default();
+        self.least_time(compute.mul_f64(crate::sizing::TURN_TIME)).max(self.least_turn_time())
+    }
+
+    fn least_time(&self, on_reference: Duration) -> Duration {
+        let Conditions { speed, calibrated, .. } = *self.conditions.lock();
+        if calibrated { on_reference.div_f64(speed.clamp(1e-3, 1.0)) } else { Duration::ZERO }
     }
 
     fn cores(&self) -> Option<u32> {

@@ -25,8 +25,8 @@ pub(crate) struct Setup {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Conditions {
     pub speed: f64,
-    /// A factor for `speed`, if speeds are relative to the reference processor rather than this machine's.
-    pub calibration: Option<f64>,
+    /// `speed` is relative to the reference processor, if this machine's is faster.
+    pub calibrated: bool,
     pub least_turn_time: Duration,
     pub cores: Option<NonZeroU32>,
     pub clock_offset_s: f64,

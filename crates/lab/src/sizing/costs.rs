@@ -11,7 +11,7 @@ const LOG_BYTES_PER_INPUT: f64 = 65.0;
 /// The share of a state's compressible part that remains after compression.
 const PACKED: f64 = 0.15;
 /// A turn's processor time divided by its `compute_us`. A slow host sleeps, which takes none.
-const TURN_TIME: f64 = 1.15;
+pub(crate) const TURN_TIME: f64 = 1.15;
 
 /// The most cores that a process spends on waking up, syncing and sending. Its sessions share that cost.
 const ROUND_CORES: f64 = 0.62;

@@ -15,7 +15,7 @@ use statite_emulator::MAX_PROCESSES;
 use statite_sky::Sky;
 use statite_sky::forecast::{Demand, Forecast};
 
-pub(crate) use self::costs::{app_cores, longest_log_mib};
+pub(crate) use self::costs::{TURN_TIME, app_cores, longest_log_mib};
 pub use self::demand::demand;
 pub use self::machine::Machine;
 use self::machine::USABLE_CORES;

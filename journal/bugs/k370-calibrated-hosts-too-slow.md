@@ -1,5 +1,3 @@
-*This is about commit `b38d524f`, which [was never released](../README.md).*
-
 Fixed. **K370: the lab made the hosts of `slow-sky.toml` slower than the scenario says,** by an amount that changed from run to run.
 
 ## How it showed
@@ -12,7 +10,7 @@ Under load the app's turns take 1.14 to 1.21 times their `compute_us`, and were 
 ## Fix
 Nothing is measured. A turn takes at least what the scenario's shares and dry runs assume: 1.15 times its `compute_us`, divided by the host's speed. The speed trial is held to its reference time in the same way.
 
-It was only part of the trouble. The same seed still [fills 32 cores](t8-late-successors.md#on-real-hosts).
+It was only part of the trouble. The same seed still [fills 32 cores](../unreleased/bugs/t8-late-successors.md#on-real-hosts).
 
 ## Tests
 None in CI, since it shows only in timing.
