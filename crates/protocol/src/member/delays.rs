@@ -24,7 +24,8 @@ impl TurnTime {
 
     pub fn note(&mut self, now: Time, took: Duration, turns: u32) {
         let kept = Self::SPAN / (Self::SPAN + took.as_secs_f32());
-        (self.seconds, self.turns) = (self.seconds * kept + took.as_secs_f32(), self.turns * kept + turns as f32);
+        (self.seconds, self.turns) =
+            (self.seconds * kept + took.as_secs_f32(), self.turns * kept + turns as f32);
         self.longest.note(now, self.latest());
     }
 

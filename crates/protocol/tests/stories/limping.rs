@@ -82,7 +82,8 @@ fn nothing_moves_among_hosts_that_are_only_busy() {
                 let (share, host) = ((random % 1000) as f64 / 1000.0, &mut stage.hosts[host]);
                 host.frozen = !host.frozen;
                 host.turn_cost = Duration::from_micros(100 + (random >> 32) % 900);
-                *at = now + if host.frozen { share.powi(3) * longest_stall as f64 } else { share * 60.0 } as u64;
+                *at = now
+                    + if host.frozen { share.powi(3) * longest_stall as f64 } else { share * 60.0 } as u64;
             }
             stage.run(1);
         }

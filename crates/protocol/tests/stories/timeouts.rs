@@ -1,7 +1,7 @@
 //! Election timeouts that fit the crew. A hop takes 4 ms here, to the ground as well.
 
-use statite_protocol::wire::{MemberMessage, PeerBody};
 use statite_protocol::Notice;
+use statite_protocol::wire::{MemberMessage, PeerBody};
 
 use crate::stage::{Fate, Stage};
 
@@ -128,8 +128,7 @@ fn a_deposed_source_stays_a_voter_and_takes_the_session_back() {
     stage.wanted_source = Some(0);
     stage.run_until("host 0 leads again", |stage| stage.source() == Some(0));
     stage.expect_service();
-    let is_dear =
-        |it: &Notice| matches!(it, Notice::Seeding { .. } | Notice::CrewProposed(_));
+    let is_dear = |it: &Notice| matches!(it, Notice::Seeding { .. } | Notice::CrewProposed(_));
     assert!(!stage.notices.iter().any(|(_, it)| is_dear(it)), "{:?}", stage.notices);
 }
 

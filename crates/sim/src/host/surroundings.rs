@@ -108,7 +108,7 @@ impl statite_simhost::Host for Surroundings<'_> {
             && self.world.agenda.now() < self.world.faults.over_at;
         let cores = if is_short { Cores { total: 0.0, idle: 0.0 } } else { Cores::UNLIMITED };
         let speed = self.world.hosts[self.id.0 as usize].speed_at(self.world.agenda.now());
-(Speed { slowness: 1.0 / speed as f32, ..Speed::REFERENCE }, cores)
+        (Speed { slowness: 1.0 / speed as f32, ..Speed::REFERENCE }, cores)
     }
 
     fn write(&mut self, ticket: Ticket, writes: Vec<(SessionId, Write)>, longest_delay: Duration) -> Checked {

@@ -198,7 +198,10 @@ impl Oracle {
             HostMessage::Refused { refusal, .. } if !self.may_lose => {
                 self.justify(host, log, |history| history.inputs(client) >= refusal.saved_through)
             }
-            HostMessage::Refused { .. } | HostMessage::Crew { .. } | HostMessage::Candidate { .. } | HostMessage::Unreleased(_) => Ok(()),
+            HostMessage::Refused { .. }
+            | HostMessage::Crew { .. }
+            | HostMessage::Candidate { .. }
+            | HostMessage::Unreleased(_) => Ok(()),
         }
     }
 

@@ -200,7 +200,8 @@ impl World {
             }
             for client in 0..self.plan.clients {
                 let latest = if client == 0 { ms(10) } else { self.plan.span / 2 };
-                let (joins, clock) = (self.rng.span(Duration::ZERO, latest), Clock::draw(&mut self.rng, self.plan.seed));
+                let (joins, clock) =
+                    (self.rng.span(Duration::ZERO, latest), Clock::draw(&mut self.rng, self.plan.seed));
                 let names = (self.terminals.len(), number, ClientId(client));
                 self.start_terminal(Terminal::new(names, ClientKind::Regular, &self.plan, clock, joins));
             }

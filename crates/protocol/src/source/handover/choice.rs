@@ -55,8 +55,7 @@ impl Handover {
             let knows_crew =
                 follower.current(now).is_some_and(|report| report.crew == consensus.crew().since);
             // To a source that limps, every follower's log seems late.
-            let seems_late =
-                source.service.better_source() == Some(successor) && follower.is_streaming(now);
+            let seems_late = source.service.better_source() == Some(successor) && follower.is_streaming(now);
             knows_crew
                 && (follower.is_hot(now) || seems_late)
                 && !consensus.crew().is_joint()
@@ -201,7 +200,6 @@ impl Handover {
     fn would_serve(&self, now: Time, member: &Member, candidate: MemberId, follower: &Follower) -> bool {
         let is_heard = |client| follower.current(now).is_some_and(|report| report.hears(client));
         let is_avoided = self.avoided.is_some_and(|(host, until)| host == candidate.host() && now < until);
-        !is_avoided
-            && (member.local_clients().is_empty() || member.local_clients().keys().any(is_heard))
+        !is_avoided && (member.local_clients().is_empty() || member.local_clients().keys().any(is_heard))
     }
 }

@@ -41,7 +41,8 @@ impl Mesh {
         let by_site =
             via.filter(|_| self.has_forwarder).map(|via| if via == pair[1] { 2 * HOP } else { 3 * HOP });
         let [from, to] = pair;
-        let takes = by_site.unwrap_or(self.light_time(from, to)) + self.lag + self.lag_at[from] + self.lag_at[to];
+        let takes =
+            by_site.unwrap_or(self.light_time(from, to)) + self.lag + self.lag_at[from] + self.lag_at[to];
         let last = self.last_arrival.entry((message.session, pair)).or_default();
         *last = (now + takes).max(*last);
         self.in_flight.push((*last, pair, message));
