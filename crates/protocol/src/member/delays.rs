@@ -7,13 +7,15 @@ use super::Member;
 use crate::context::Context;
 use crate::delays::RecentMax;
 use crate::wire::{MemberDelays, MemberMessage};
-use crate::{MemberId, Time};
+use crate::{MemberId, Time, Usage};
 
 /// What a turn takes one copy by the clock, so including its waits for a core.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TurnTime {
     /// Each order counts for less as more work follows it.
     seconds: f32,
+    /// The part of that in which it waited for a core.
+    waiting: f32,
     turns: f32,
     longest: RecentMax,
 }
@@ -21,12 +23,17 @@ pub(crate) struct TurnTime {
 impl TurnTime {
     /// The mean is over about this many seconds of work.
     const SPAN: f32 = 0.05;
+    /// A host whose copies already wait for cores gets worse with each session that moves there. So in what it
+    /// reports, such a wait counts this many times more.
+    const CROWDING: f32 = 2.0;
 
-    pub fn note(&mut self, now: Time, took: Duration, turns: u32) {
-        let kept = Self::SPAN / (Self::SPAN + took.as_secs_f32());
-        (self.seconds, self.turns) =
-            (self.seconds * kept + took.as_secs_f32(), self.turns * kept + turns as f32);
-        self.longest.note(now, self.latest());
+    pub fn note(&mut self, now: Time, Usage { busy, running, .. }: Usage, turns: u32) {
+        let kept = Self::SPAN / (Self::SPAN + busy.as_secs_f32());
+        self.seconds = self.seconds * kept + busy.as_secs_f32();
+        self.waiting = self.waiting * kept + busy.saturating_sub(running).as_secs_f32();
+        self.turns = self.turns * kept + turns as f32;
+        let crowded = (self.seconds + Self::CROWDING * self.waiting) / self.turns;
+        self.longest.note(now, Duration::try_from_secs_f32(crowded).unwrap_or_default());
     }
 
     pub fn latest(&self) -> Duration {

@@ -89,13 +89,14 @@ impl Meter {
         };
     }
 
-    pub fn worked(&mut self, now: Time, Usage { busy, running, .. }: Usage, outcomes: &[Outcome]) {
+    pub fn worked(&mut self, now: Time, usage: Usage, outcomes: &[Outcome]) {
+        let Usage { busy, running, .. } = usage;
         if !outcomes.iter().any(Outcome::builds_state) {
             let turns = outcomes.iter().map(|outcome| outcome.turns).sum::<u32>();
             (self.busy, self.turns) = (self.busy + busy, self.turns + turns);
             self.since_base += running;
             if turns > 0 {
-                self.turn_time.note(now, busy, turns);
+                self.turn_time.note(now, usage, turns);
                 self.longest_orders[0] = self.longest_orders[0].max(running);
                 self.work = Work {
                     turns: self.work.turns.saturating_add(turns),
