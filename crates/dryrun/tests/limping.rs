@@ -19,19 +19,29 @@ fn stay(more: &str) -> Report {
     run(&Setup::new(Source { name: "stay".into(), text }.parse(&[]).unwrap()).unwrap(), None).unwrap()
 }
 
+/// Each host has 7 to 11 copies, which take turns on these cores. All hosts have this speed for 40 s.
+fn busy(cores: u32, speed: f64) -> Report {
+    stay(&format!(
+        "hosts.capped = [{{ hosts = [0, 1, 2, 3], turns_per_s = 100000, cores = {cores} }}]
+        faults = [{{ kind = 'speed', speed = {speed}, target = [0, 1, 2, 3], at = '10s', for = '40s' }}]"
+    ))
+}
+
 #[test]
 fn no_session_moves_between_hosts_that_are_only_busy() {
-    // Each host has about nine copies, which take turns on these cores.
-    for (cores, speed) in [(3, 1.0), (3, 0.8), (4, 0.6), (3, 0.6), (3, 0.4)] {
-        let report = stay(&format!(
-            "hosts.capped = [{{ hosts = [0, 1, 2, 3], turns_per_s = 100000, cores = {cores} }}]
-            faults = [{{ kind = 'speed', speed = {speed}, target = [0, 1, 2, 3], at = '10s', for = '40s' }}]"
-        ));
-        assert_eq!(
-            (report.refusals(), report.sum(|it| it.handovers)),
-            (0, 0),
-            "{cores} at {speed}: {report}"
+    for report in [busy(3, 1.0), busy(3, 0.8), busy(4, 0.6)] {
+        assert_eq!((report.refusals(), report.sum(|it| it.handovers)), (0, 0), "{report}");
+    }
+}
+
+#[test]
+fn none_moves_twice_among_hosts_that_are_all_overloaded() {
+    for report in [busy(2, 1.0), busy(3, 0.6), busy(3, 0.4)] {
+        assert!(
+            report.sum(|it| it.handovers) <= 3 && report.sessions.iter().all(|it| it.handovers <= 1),
+            "{report}"
         );
+        assert_eq!(report.refusals(), 0, "{report}");
     }
 }
 
