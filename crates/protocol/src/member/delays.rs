@@ -9,44 +9,44 @@ use crate::delays::RecentMax;
 use crate::wire::{MemberDelays, MemberMessage};
 use crate::{MemberId, Time, Usage};
 
-/// What a turn takes one copy by the clock, so including its waits for a core.
+/// What a turn has lately taken one copy.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TurnTime {
-    /// Each order counts for less as more work follows it.
-    seconds: f32,
-    /// The part of that in which it waited for a core.
-    waiting: f32,
-    turns: f32,
-    longest: RecentMax,
+    /// Seconds of processor time, seconds by the clock, and turns. Each order counts for less as more work follows it.
+    sums: [f32; 3],
+    longest_by_clock: RecentMax,
 }
 
 impl TurnTime {
     /// The mean is over about this many seconds of work.
     const SPAN: f32 = 0.05;
-    /// A host whose copies already wait for cores gets worse with each session that moves there. So in what it
-    /// reports, such a wait counts this many times more.
-    const CROWDING: f32 = 2.0;
 
     pub fn note(&mut self, now: Time, Usage { busy, running, .. }: Usage, turns: u32) {
         let kept = Self::SPAN / (Self::SPAN + busy.as_secs_f32());
-        self.seconds = self.seconds * kept + busy.as_secs_f32();
-        self.waiting = self.waiting * kept + busy.saturating_sub(running).as_secs_f32();
-        self.turns = self.turns * kept + turns as f32;
-        let crowded = (self.seconds + Self::CROWDING * self.waiting) / self.turns;
-        self.longest.note(now, Duration::try_from_secs_f32(crowded).unwrap_or_default());
+        let order = [running.as_secs_f32(), busy.as_secs_f32(), turns as f32];
+        self.sums = std::array::from_fn(|at| self.sums[at] * kept + order[at]);
+        self.longest_by_clock.note(now, self.per_turn(self.sums[1]));
     }
 
-    pub fn latest(&self) -> Duration {
-        Duration::try_from_secs_f32(self.seconds / self.turns).unwrap_or_default()
+    /// Without its waits for a core.
+    pub fn running(&self) -> Duration {
+        self.per_turn(self.sums[0])
+    }
+
+    fn longest(&self, now: Time) -> Duration {
+        self.longest_by_clock.get(now).unwrap_or(self.per_turn(self.sums[1]))
+    }
+
+    fn per_turn(&self, seconds: f32) -> Duration {
+        Duration::try_from_secs_f32(seconds / self.sums[2]).unwrap_or_default()
     }
 }
 
 impl Member {
     pub fn delays(&self, ctx: &Context) -> MemberDelays {
-        let turn_time = self.copy().map(|copy| copy.meter.turn_time).unwrap_or_default();
         MemberDelays {
             stall: ctx.host.delays.stall(ctx.now),
-            turn: turn_time.longest.get(ctx.now).unwrap_or(turn_time.latest()),
+            turn: self.copy().map_or(Duration::ZERO, |copy| copy.meter.turn_time.longest(ctx.now)),
             to_other_voter: self.pings.get(ctx.now),
         }
     }

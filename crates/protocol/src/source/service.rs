@@ -1,7 +1,8 @@
 //! Whether this source limps: inputs keep waiting here for something that they would not wait for on a follower.
 //!
 //! The comparison favours staying. The source's waits are taken tick by tick and must add up, while a follower is
-//! judged by its worst of the last seconds, doubled. So hosts that are all busy do not replace each other.
+//! judged by its worst of the last seconds, doubled. Its copy's waits for a core count against a follower, and not
+//! against the source: a move frees no core, since the copy stays. So hosts that are all busy do not replace each other.
 
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ const LIMPING_FOLLOWER: Duration = Duration::from_millis(100);
 /// Followers time the link between them for this long after the source's own links were last late.
 const PINGS_FOR: Duration = Duration::from_secs(1);
 /// A host that sets sooner than this is not worth a move.
-const WORTH_A_MOVE: Duration = Duration::from_secs(3);
+const WORTH_A_MOVE: Duration = Duration::from_secs(5);
 /// If the successor of a limping source limps within this, the trouble has moved with the session, which then stays
 /// for so long.
 const HELPS_WITHIN: Duration = Duration::from_secs(3);
@@ -103,7 +104,7 @@ impl Source {
         };
         let own = Waits {
             stall: ctx.host.delays.stall_after(sampled_at),
-            turns: member.copy().map_or(Duration::ZERO, |it| it.meter.turn_time.latest()) * queued,
+            turns: member.copy().map_or(Duration::ZERO, |it| it.meter.turn_time.running()) * queued,
             links: voters().filter_map(lateness).min().unwrap_or_default(),
         };
 

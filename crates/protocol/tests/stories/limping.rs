@@ -127,6 +127,17 @@ fn a_host_that_was_too_slow_is_not_given_the_session_straight_back() {
 }
 
 #[test]
+fn the_only_standby_is_kept_through_a_slow_spell_and_not_for_ever() {
+    let mut stage = Stage::serving();
+    (stage.wanted, stage.out_of_range) = (vec![0, 1, 2, 3], vec![2, 3, 4, 5]);
+    let is_replacing = |stage: &Stage| stage.noticed(0, |notice| matches!(notice, Notice::CrewProposed(_)));
+    limp(&mut stage, &[1], Limp::Processor, 8000);
+    assert!(!is_replacing(&stage));
+    limp(&mut stage, &[1], Limp::Processor, 10_000);
+    assert!(is_replacing(&stage));
+}
+
+#[test]
 fn a_backlog_does_not_hide_that_the_source_stutters() {
     let mut stage = Stage::serving();
     stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_micros(500));
