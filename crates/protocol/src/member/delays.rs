@@ -25,20 +25,20 @@ impl TurnTime {
         let kept = Self::SPAN / (Self::SPAN + busy.as_secs_f32());
         let order = [running.as_secs_f32(), busy.as_secs_f32(), turns as f32];
         self.sums = std::array::from_fn(|at| self.sums[at] * kept + order[at]);
-        self.longest_by_clock.note(now, self.per_turn(self.sums[1]));
+        self.longest_by_clock.note(now, self.per_turn(self.sums[1]).unwrap_or_default());
     }
 
     /// Without its waits for a core.
-    pub fn running(&self) -> Duration {
+    pub fn running(&self) -> Option<Duration> {
         self.per_turn(self.sums[0])
     }
 
-    fn longest(&self, now: Time) -> Duration {
-        self.longest_by_clock.get(now).unwrap_or(self.per_turn(self.sums[1]))
+    fn longest(&self, now: Time) -> Option<Duration> {
+        self.longest_by_clock.get(now).or(self.per_turn(self.sums[1]))
     }
 
-    fn per_turn(&self, seconds: f32) -> Duration {
-        Duration::try_from_secs_f32(seconds / self.sums[2]).unwrap_or_default()
+    fn per_turn(&self, seconds: f32) -> Option<Duration> {
+        Duration::try_from_secs_f32(seconds / self.sums[2]).ok()
     }
 }
 
@@ -46,7 +46,7 @@ impl Member {
     pub fn delays(&self, ctx: &Context) -> MemberDelays {
         MemberDelays {
             stall: ctx.host.delays.stall(ctx.now),
-            turn: self.copy().map_or(Duration::ZERO, |copy| copy.meter.turn_time.longest(ctx.now)),
+            turn: self.copy().and_then(|copy| copy.meter.turn_time.longest(ctx.now)),
             to_other_voter: self.pings.get(ctx.now),
         }
     }

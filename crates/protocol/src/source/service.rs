@@ -18,8 +18,9 @@ const LATE: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_millis(240);
 /// Any host stalls now and then, so one stall is never enough.
 const MOST_FOR_A_STALL: Duration = Duration::from_millis(200);
-/// When turns become longer, the source sees so first. This gives the followers' copies time to reach those turns.
-const MOST_FOR_TURNS: Duration = Duration::from_millis(80);
+/// When an app's turns become longer, the source sees so first. So it takes their least time in this many ticks, in which
+/// a hot follower replays and reports them.
+const TURN_TICKS: usize = 6;
 /// A follower limps if it is later than twice the source by this much.
 const LIMPING_FOLLOWER: Duration = Duration::from_millis(100);
 /// Followers time the link between them for this long after the source's own links were last late.
@@ -48,10 +49,10 @@ impl Waits {
     fn beyond(self, other: Self) -> f32 {
         let gain = |own: Duration, theirs: Duration, most: Duration| {
             own.saturating_sub(theirs.saturating_mul(2)).min(most).as_secs_f32()
-                - theirs.saturating_sub(own).as_secs_f32()
+                - theirs.saturating_sub(own.saturating_mul(2)).as_secs_f32()
         };
         gain(self.stall, other.stall, MOST_FOR_A_STALL)
-            + gain(self.turns, other.turns, MOST_FOR_TURNS)
+            + gain(self.turns, other.turns, PATIENCE / 2)
             + gain(self.links, other.links, PATIENCE / 2)
             - LATE.as_secs_f32()
     }
@@ -60,6 +61,7 @@ impl Waits {
 #[derive(Default)]
 pub(super) struct Service {
     sampled_at: Time,
+    turn_times: [Duration; TURN_TICKS],
     /// The sum of the avoidable waits, in seconds, and when it was last zero.
     waited: f32,
     well_at: Time,
@@ -93,6 +95,11 @@ impl Source {
         let (now, crew) = (ctx.now, member.consensus.crew());
         let sampled_at = std::mem::replace(&mut self.service.sampled_at, now).max(self.since);
         let queued = self.pipeline.as_ref().map_or(0, |it| it.queued()) as u32;
+        let turn_times = &mut self.service.turn_times;
+        turn_times.rotate_right(1);
+        turn_times[0] =
+            member.copy().map_or(Duration::ZERO, |it| it.meter.turn_time.running().unwrap_or_default());
+        let turn = turn_times.iter().copied().min().unwrap_or_default();
         let voters = || self.tracker.iter().filter(|(it, _)| crew.voters.contains(it));
         let light = |it: MemberId| Some(2 * self.placement.light_time(it.host())?);
         let excess = |trip: Duration, light: Option<Duration>| trip.saturating_sub(light.unwrap_or(trip));
@@ -104,7 +111,7 @@ impl Source {
         };
         let own = Waits {
             stall: ctx.host.delays.stall_after(sampled_at),
-            turns: member.copy().map_or(Duration::ZERO, |it| it.meter.turn_time.running()) * queued,
+            turns: turn * queued,
             links: voters().filter_map(lateness).min().unwrap_or_default(),
         };
 
@@ -115,7 +122,7 @@ impl Source {
             let to_other = report.delays.to_other_voter.map(|trip| excess(trip, light_to_other));
             let theirs = Waits {
                 stall: report.delays.stall,
-                turns: report.delays.turn.saturating_mul(queued),
+                turns: report.delays.turn.unwrap_or(turn).saturating_mul(queued),
                 links: lateness((it, follower))?.min(to_other.unwrap_or(Duration::MAX)),
             };
             // Only a report that was asked for since can show that it has not met the same trouble.

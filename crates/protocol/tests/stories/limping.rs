@@ -138,6 +138,20 @@ fn the_only_standby_is_kept_through_a_slow_spell_and_not_for_ever() {
 }
 
 #[test]
+fn turns_that_become_longer_everywhere_move_nothing() {
+    for micros in [700, 3000, 7000, 40_000, 200_000] {
+        let mut stage = Stage::serving();
+        stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_micros(10));
+        stage.run(1000);
+        stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_micros(micros));
+        (0..500).for_each(|_| stage.offer());
+        // Any source would be found saturated after that.
+        stage.run(650);
+        assert_eq!(fences(&stage), [], "with turns of {micros} us");
+    }
+}
+
+#[test]
 fn a_backlog_does_not_hide_that_the_source_stutters() {
     let mut stage = Stage::serving();
     stage.hosts.iter_mut().for_each(|host| host.turn_cost = Duration::from_micros(500));

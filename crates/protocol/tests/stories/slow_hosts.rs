@@ -238,12 +238,12 @@ fn a_drain_ends_when_each_of_several_spare_hosts_is_too_slow() {
 #[test]
 fn a_backlog_of_long_turns_does_not_hold_up_a_change_of_crew() {
     let mut stage = Stage::serving();
-    set_turn_micros(&mut stage, [7000]);
+    set_turn_micros(&mut stage, [7000; 4]);
     (0..2000).for_each(|_| stage.offer());
     stage.run(100);
     stage.wanted = vec![0, 1, 3];
     stage.run(600);
-    assert!(stage.status(3).is_some());
+    assert!(stage.source() == Some(0) && stage.status(3).is_some());
 }
 
 /// A new source usually lets clients settle for 600 ms before it changes the crew.
