@@ -61,4 +61,5 @@ mod tombstones;
 mod undo;
 mod unseen_rollbacks;
 mod upgrades;
+mod versions;
 mod vouching;
