@@ -2,10 +2,12 @@
 
 from harness import case, demand, scenarios
 
+# The jitter alone breaks the promises on latency, whose floor leaves it out.
+PROMISES = ("one_emitter", "one_value", "order", "acknowledged_means_kept", "honest_refusal", "abrupt_loss", "refusal_is_rare")
+
 
 @case("T1733", seconds=35, cores=3)
 def with_jitter() -> None:
     report = scenarios.real_run("paced_backlog_meets_a_fault.toml", "lab.poll=false")
-    # The jitter alone breaks promise 9, whose floor leaves it out.
-    broken = [each["what"] for each in report["violations"] if each["promise"] != 9]
-    demand(not broken, f"promises were broken: {broken}")
+    wrong = [what for promise in PROMISES for what in scenarios.broken(report, promise)]
+    demand(not wrong, f"promises were broken: {wrong}")
