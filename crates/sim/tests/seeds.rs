@@ -72,6 +72,11 @@ fn expect_sweep_to_meet(first: u64, wanted: &[&str]) {
 }
 
 #[test]
+fn so_does_a_set_whose_hosts_limp() {
+    expect_sweep_to_meet(Plan::FIRST_WITH_LIMPING, &["faults: limping"]);
+}
+
+#[test]
 fn so_does_a_set_whose_app_submits_jobs() {
     let wanted = [
         "jobs run",

@@ -107,7 +107,8 @@ impl statite_simhost::Host for Surroundings<'_> {
             && !(plan.seed / 3 + u64::from(self.id.0)).is_multiple_of(4)
             && self.world.agenda.now() < self.world.faults.over_at;
         let cores = if is_short { Cores { total: 0.0, idle: 0.0 } } else { Cores::UNLIMITED };
-        (Speed { slowness: 1.0 / self.world.host(self.id).speed as f32, ..Speed::REFERENCE }, cores)
+        let speed = self.world.hosts[self.id.0 as usize].speed_at(self.world.agenda.now());
+        (Speed { slowness: 1.0 / speed as f32, ..Speed::REFERENCE }, cores)
     }
 
     fn write(&mut self, ticket: Ticket, writes: Vec<(SessionId, Write)>, longest_delay: Duration) -> Checked {
