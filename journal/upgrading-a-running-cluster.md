@@ -49,7 +49,7 @@ The handshake still offered `statite/5`, although messages were of version 6 and
 
 ## Left alone
 
-- The rule has no model in `crates/model`. The simulator checks it on the real code.
+- The model was written after the code. It has one source and no stations, which only the simulator covers.
 - A recovery from disks that all lack the raising entry goes back to the earlier version, with a log that has nothing new. It is then raised again.
 - A save does not name its session's version. An old build fails on its first new record, with "malformed data". Add that with the first real change of a stored record.
 - Version 7 changes no record of a station or base, and no client's message. The rules for those are in the manual, and untested.

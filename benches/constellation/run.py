@@ -139,12 +139,12 @@ def save(sky: Constellation, _: argparse.Namespace) -> None:
 
 
 def close_all(sky: Constellation, _: argparse.Namespace) -> None:
-    on_all(sky, "close", "--discard-unsaved")
+    on_all(sky, "close")
     sky.sessions.clear()
 
 
 def close(sky: Constellation, _: argparse.Namespace) -> None:
-    timed("session close", [sky.operate("session", "close", sky.sessions.pop().name, "--discard-unsaved") for _ in range(3)])
+    timed("session close", [sky.operate("session", "close", sky.sessions.pop().name) for _ in range(3)])
 
 
 STEPS: dict[str, Callable[[Constellation, argparse.Namespace], None]] = {

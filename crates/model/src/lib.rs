@@ -10,6 +10,7 @@
 //! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
 //! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
 //! [`calls`] has the claims by which a service that ignores keys gets a call at most once.
+//! [`versions`] has the rule by which a session takes up a new version of the protocol.
 //! [`vouching`] has the outputs that wait at a station, and [`early_notes`] the marks that voters note before the commit.
 //!
 //! Each model has a list of flaws, one per rule. Switching one on breaks that rule, and the checker
@@ -26,6 +27,7 @@ pub mod lease;
 pub mod marks;
 pub mod objections;
 pub mod replicas;
+pub mod versions;
 pub mod vouching;
 
 use std::fmt::{self, Debug};

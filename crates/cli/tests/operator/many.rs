@@ -89,6 +89,10 @@ fn an_apps_sessions_are_upgraded_resumed_saved_and_closed_together() {
     for line in [
         "close",
         "close --all --force",
+        "close --all --discard-unsaved",
+        "upgrade --all --app v2 --fail-unfinished",
+        "resume --all --bar 1",
+        "resume --all --without-service",
         "close other --all",
         "resume --all --accept-loss",
         "close --site moon",

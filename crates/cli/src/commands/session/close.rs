@@ -54,7 +54,7 @@ struct Options {
     // inputs that the save lacks. Use it when that save will not be restored. See
     // journal/bugs/o2-documented-restore-loses-inputs.md.
     /// Delete it although it has taken inputs since it was last saved, has a failed effect that its app was not told of, or has a base from beyond its logs that no save has kept
-    #[arg(long)]
+    #[arg(long, conflicts_with = MANY)]
     discard_unsaved: bool,
     // It ends a session that cannot close by itself. There is no gain to measure. It is off because it destroys
     // what is still owed. Use it once all that is wanted has been saved. See

@@ -57,13 +57,13 @@ struct Options {
     #[arg(long, conflicts_with = MANY)]
     accept_loss: bool,
     /// Permanently refuse these clients. Every client that has contradicted the recovered log must be named
-    #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss")]
+    #[arg(long, value_name = "CLIENT", value_delimiter = ',', requires = "accept_loss", conflicts_with = MANY)]
     bar: Vec<u32>,
     // It resumes although the service is silent or disagrees. There is no gain to measure. It is off because
     // the service may have applied effects that the app has forgotten. Use it after comparing the service's record by hand. See
     // journal/bugs/r16-rejected-effect-disputes-a-recovery.md.
     /// Do not ask the outside service how many effects it has applied. New effects may then reuse numbers that it has seen
-    #[arg(long, requires = "accept_loss")]
+    #[arg(long, requires = "accept_loss", conflicts_with = MANY)]
     without_service: bool,
     // It resumes without waiting for the copy's hosts. There is no gain to measure. It is off because the
     // session could then run twice. Use it once those disks are known to be gone. See journal/restoring.md.

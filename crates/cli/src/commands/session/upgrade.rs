@@ -11,7 +11,7 @@ use statite_protocol::SessionId;
 
 use super::close::has_stopped;
 use super::create::find_bundle;
-use super::many::{self, Action, App, Targets};
+use super::many::{self, Action, App, MANY, Targets};
 use super::outcome::{Context, Outcome};
 use crate::output::printable;
 
@@ -36,7 +36,7 @@ pub struct Args {
     app: String,
     /// Go ahead even if the app has not finished with some inputs. They are reported as failed, although the new version
     /// may have some or all of their work
-    #[arg(long)]
+    #[arg(long, conflicts_with = MANY)]
     fail_unfinished: bool,
     /// How long to wait for the outcome
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, value_name = "TIME")]
