@@ -36,7 +36,7 @@ impl KeptImages {
         self.0.extract_if(.., |it| it.name == name).next().map(|it| (it.image, it.until))
     }
 
-    /// Returns those that are too old or do not fit, so that no lock is held while they are freed.
+    /// Gives up those that are too old or do not fit.
     pub fn take_surplus(&mut self, now: Instant, most_bytes: u64) -> Vec<Image> {
         let bytes = |from: usize| self.0[from..].iter().map(|it| it.image.memory().len() as u64).sum::<u64>();
         let count =

@@ -56,12 +56,12 @@ pub(crate) fn retire(region: Region) {
             return ADDED.notify_one();
         }
         free_surplus();
-        thread::sleep(KEEP_FOR);
-        free_surplus();
+        statite_sys::spawn_after(KEEP_FOR, "release", free_surplus);
     });
 }
 
 fn free_surplus() {
+    prefer(Slices::Long);
     let surplus = backlog().take_surplus(Instant::now());
     // The lock is not held for this.
     drop(surplus);
