@@ -29,3 +29,5 @@ A model that had not written it read the first change, and ran nothing. It is.
 - A client is owed no outputs only after an entry has removed it. One that is told of a removal that was not due still fails `judge_reason`.
 - Both marks are cleared when the client joins again, so a close is checked for it from then on.
 - The test that was expected to panic now demands that its seed passes, and has the second seed too.
+
+Another read the last change, and found that it leaves out only a client that could not have joined.

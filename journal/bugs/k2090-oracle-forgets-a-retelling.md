@@ -11,4 +11,6 @@ By reading, that happens only if the app has given the call up meanwhile. The ne
 Having the source drop the queued event was not chosen. An app that gives a call up in its first turn after a single upgrade is told of it too.
 
 ## Test
-`an_unknown_call_is_retold_after_two_upgrades_in_a_row`. Its seed failed without the fix when it was found. Changes of timing have since redrawn it.
+`a_telling_that_one_upgrade_owes_may_come_after_the_next_but_only_once`. The seed is still run, but changes of timing have redrawn it, and it no longer reaches the case.
+
+A model that had not written the change read it, and found the bound unchanged.

@@ -221,3 +221,25 @@ impl Oracle {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// K2090.
+    #[test]
+    fn a_telling_that_one_upgrade_owes_may_come_after_the_next_but_only_once() {
+        let (service, method, path, headers, body, timeout) = Default::default();
+        let unknown = CallResult { call: Seq(1), outcome: CallOutcome::Unknown(String::new()) };
+        let mut history = CallHistory::default();
+        history.make(NewCall { service, method, path, headers, body, timeout });
+        history.end(&unknown).unwrap();
+        history.tell(&unknown).unwrap();
+
+        history.on_upgrade();
+        history.give_up(Seq(1)).unwrap();
+        history.on_upgrade();
+        assert!(history.tell(&unknown).is_ok());
+        assert!(history.tell(&unknown).is_err());
+    }
+}
