@@ -126,3 +126,5 @@ The mend keeps a copy whose state is at no position of the log, and a delta sync
 
 **Tests that changed.** Seven stories hold messages back for longer than a fitted timeout, and now begin by stalling every host. T5's story with hops of 110 ms was expected to fail, and passes.
 Every seed's timing is drawn anew. Fixed seed 274 then met [T1635](bugs/t1635-one-wrong-follower-stops-a-session.md), which has nothing to do with timeouts: a flipped bit, in a voter whose two witnesses had one donor.
+
+**Left alone.** A client backdates an outage by at most 400 ms, which covered the longest lease. With round trips of over 267 ms the lease is now longer, so a client that was behind can report its refusal up to 0.5 s late.
