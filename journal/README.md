@@ -58,6 +58,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Reopening after a lost majority](recovery.md) | Survivors keep their copies, and one copy of every session is loaded first |
 | [Repairing a crew sooner](repair.md) | A silent host is invited again and again, and taken back as soon as it accepts |
 | [A reopened client's backlog](pacing-a-backlog.md) | It runs at a rate that the source adjusts by its followers' delay |
+| [Leaving a source that limps](leaving-a-limping-source.md) | It hands over once its avoidable waits add up, measured against a follower's worst |
 | [More than one process on a host](cells.md) | Sessions are divided into cells, each a whole cluster under the same sky |
 | [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |
 | [Logs before bases](logs-before-bases.md) | A DSCP mark replaces probing for queues, where the sky's routers honour it |
@@ -119,6 +120,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Which measures against stalls pay](what-paid.md) | All five stay. The evidence is good for one, fair for one and weak for three |
 | [Where a host runs its turns](live-path.md) | On the live thread only while that has time to spare. Core affinity is gone. Half the cost was missed |
 | [One tick for a station's clients](one-tick.md) | Event loops and one connection to each host made stations cheaper, and not hosts |
+| [Moving a tick in one piece](whole-ticks.md) | Routine events poll nothing, turns and syncs wait for the rest of their tick, and a follower syncs on its live thread |
+| [The host's tick](the-hosts-tick.md) | A busy source takes two ticks together. It is about a tenth cheaper and has a shorter tail, and the targets for cost are still missed |
 | [Headsets at a station](headsets-at-a-station.md) | What an input costs on a WebSocket, and a scenario with 65 headsets at one station |
 | [The ground holds the log's tail](ground-tail/README.md) | Not chosen. Its prototype halved the median and left the pause, and its model has a silent loss |
 | [Joining a round's messages](joining-messages.md) | One buffer for each peer and lane, with no measurable gain |
