@@ -19,6 +19,11 @@ const LONGEST_REPLAY: Duration = Duration::from_secs(1);
 /// A large state is given longer, so that its bases cost about a thirtieth of what its turns do.
 const REPLAY_PER_MIB: Duration = Duration::from_millis(60);
 
+/// A copy that keeps up saves a base once its turns since the last have taken this long.
+pub(crate) fn longest_replay(state_bytes: u64) -> Duration {
+    LONGEST_REPLAY.max(REPLAY_PER_MIB * (state_bytes >> 20) as u32)
+}
+
 /// Turns, and the processor time that they took.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Work {
@@ -110,7 +115,7 @@ impl Meter {
 
     /// Whether a recovery would wait so long for replay that a new base is worth its cost.
     pub fn is_slow_to_rebuild(&self, state_bytes: u64) -> bool {
-        self.since_base > LONGEST_REPLAY.max(REPLAY_PER_MIB * (state_bytes >> 20) as u32)
+        self.since_base > longest_replay(state_bytes)
     }
 
     pub fn turns_per_order(&self) -> usize {

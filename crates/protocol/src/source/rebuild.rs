@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::follower_tracker::FollowerTracker;
 use super::placement::Placement;
-use crate::member::Member;
+use crate::member::{Member, longest_replay};
 use crate::{MemberId, Time};
 
 /// Time for every voter that is alive to have said what it holds.
@@ -29,7 +29,10 @@ pub(super) fn waiting(
     tracker: &FollowerTracker,
     placement: &Placement,
 ) -> Vec<MemberId> {
-    if waited > LOAD_WITHIN * (1 + u32::from(is_steady)) {
+    // A member that kept up has about `longest_replay` of log after its base. One that takes much longer was too slow
+    // to keep up, and another would be sooner.
+    let first_within = LOAD_WITHIN.min(longest_replay(member.wanted_bytes()) * 3 / 2);
+    if waited > if is_steady { 2 * LOAD_WITHIN } else { first_within } {
         return Vec::new();
     }
     let crew = member.consensus.crew();

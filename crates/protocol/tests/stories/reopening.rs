@@ -19,9 +19,8 @@ fn a_recovery_does_not_begin_again_because_its_requests_for_votes_were_lost() {
     assert!(stage.source().is_some(), "nobody has won the recovery's election");
 }
 
-/// Known issue R1522: the other members wait for the one that was chosen to load first, however slow it is.
+/// R1522.
 #[test]
-#[should_panic(expected = "it has not reopened 5 s after the power cut")]
 fn one_slow_voter_does_not_delay_a_reopening() {
     for slow in 0..3 {
         let mut stage = Stage::without_clients();
