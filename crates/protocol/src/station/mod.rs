@@ -285,6 +285,10 @@ impl<P: Clone> Station<P> {
             if change == Change::More || earlier.mark.is_none() {
                 self.refill.track(session, &record);
             }
+            // The source may not know the new ones, which only its next note can show.
+            if record.stations != earlier.stations {
+                self.vouched_generations.remove(&session);
+            }
             self.records.insert(session, record);
         }
     }

@@ -90,6 +90,16 @@ fn a_bare_mark_is_synced_and_vouched_for_only_after_a_note_of_its_generation_and
 }
 
 #[test]
+fn no_bare_mark_is_taken_between_a_change_to_the_records_stations_and_the_next_note() {
+    let mut station = serving();
+    send(&mut station, ms(0), known_note(rank(Term(0), 6)));
+    station.update(SESSION, |record| _ = record.stations.insert(3));
+    sync(&mut station);
+    assert_eq!(send(&mut station, ms(0), HostRequest::Mark(rank(Term(0), 7))), []);
+    assert!(!releases(&station, 7, &[1]));
+}
+
+#[test]
 fn no_vouch_counts_from_another_generation_a_revoked_station_or_one_with_this_ones_number() {
     let mut station = serving();
     hear(&mut station, 1, rank(Term(0), 9));
