@@ -26,6 +26,19 @@ On a machine with five times as much work as cores, reports came 10 to 40 ms lat
 One session of `all-too-slow.toml` was served steadily on a fast, idle host and ended 148,061 inputs behind. Now each round that is late at the least rate tolerates 1 ms more, up to 50 ms. With 0.2 ms, a client was still held below its own rate for 8 s.
 A higher least rate was not tried: it would load a full link as much as a jittery one.
 
+That still found the tolerance only at the least rate, a millisecond at a time. After a power cut, a backlog ran at 403 inputs a second with 4,000 offered ([T1733](bugs/t1733-whole-fault-scenarios-refuse-clients.md)).
+So jitter is now measured, from the first reports on. A queue grows or drains over several reports, so each lies between its neighbours, and jitter makes single ones stand out from both.
+Six times the mean of that is the width of evenly spread jitter, and is tolerated, up to the same 50 ms.
+
+| | Before | After |
+|---|---|---|
+| The slowest second under 30 ms of jitter, with 880 kB offered | Below the offer | Above it |
+| `paced_backlog_meets_a_fault.toml`, latency at p95 and at worst, one run each on four busy cores | 3.9 and 4.5 s | 2.2 and 3.2 s |
+| The thin link of the table above: queue, median and longest; caught up after | 2 and 150 ms; 4,017 ms | 2 and 88 ms; 3,681 ms |
+
+Both rows of real runs include the power cut, which lasts 2 s. The last row's "before" is from when that table was made.
+A least rate equal to the client's own was not tried. It would never let a backlog grow, but a session that no longer fits its link would then flood it.
+
 ## What it does not do
 
 Over the first 24 drawn [dry runs](../docs/dry-run.md), the sessions first refused above a load of 1 went from 89 to 87, and below it stayed at 39. Those refusals came from late bases, before any backlog existed.

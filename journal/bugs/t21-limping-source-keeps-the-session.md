@@ -13,6 +13,8 @@ On real processes the session moved after 0.9 s, with no refusal.
 
 Commit `b38d524f` instead compares hosts by all their delays. That also finds many shorter stalls and lagging links, which this does not. It was not taken, since it moved sessions between hosts that were only busy.
 
+That rule has since given way to [one that also sees shorter stalls, slow processors and lagging links](../leaving-a-limping-source.md).
+
 ## Cost
 Two more bytes in each report. The limping host stays a voter.
 
