@@ -30,6 +30,7 @@ So a stream whose burst has shown its link to be narrow measures nothing until i
 On a narrow link, a round trip that has risen to between 110 and 300 ms carries 12 KiB. The second attempt did better than that up to 180 ms.
 Three times the path's worth of window did not help. A stream also gets as little as 12 KiB in each round trip for as long as the other way is full.
 Left to try: have reports carry the receiver's time, so that each way's queue is known by itself and nothing needs to drain. That changes the protocol.
+Or, on a narrow link, grow the least window by a quarter for one round trip, and keep that only if the round trip stays the same. A path does not answer to the window, and a shared queue does. Jitter may hide the 12 to 24 ms that this would show.
 
 T12's fix stays. Without it, any backlog on a link under 6 Mbit/s with a long queue is refused and moves its session, with no fault at all.
 
