@@ -62,7 +62,7 @@ Microseconds of processor time to echo one input, from `turn_cost`: the median o
 A command copies an input four times where a reactor does twice, and unwinds its stack for about 1 µs. That is most of what is left.
 
 JavaScript's strings were the worst gap. Nearly all of that time went into four scans of one byte at a time: QuickJS's own, into a string and out of it, and our two searches for half of a surrogate pair.
-ASCII is now recognised 32 bytes at a time, and copied (`sdk/js/ascii.c`). Apart from that, the prelude ended each turn with a destructuring assignment, for which QuickJS makes an array and an iterator.
+ASCII is now recognised 32 bytes at a time, and copied (`sdk/js/jobs.c`). Apart from that, the prelude ended each turn with a destructuring assignment, for which QuickJS makes an array and an iterator.
 These are medians of five alternating rounds of 20,000 turns, on a busy machine. The first two rows differ only by the assignment, and their ranges overlap.
 
 | | 80 bytes | 1,200 | 60,000 |

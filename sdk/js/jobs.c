@@ -1,8 +1,6 @@
-/* QuickJS, and what its public interface lacks: ways to get past a promise's job that cannot be run, and to tell whether
- * a handler is waiting for a job. */
+/* QuickJS, and what its public interface lacks: ways to get past a promise's job that cannot be run, to tell whether
+ * a handler is waiting for a job, and to convert ASCII quickly. */
 #include "quickjs.c"
-
-#include "ascii.c"
 
 /* The arguments of a promise's job. */
 enum { RESOLVE, REJECT, HANDLER, IS_REJECTED, VALUE };
@@ -191,4 +189,29 @@ bool is_next_job_awaited_by(JSContext *js, JSValueConst function, uint32_t *budg
     }
     end_search(js->rt);
     return found;
+}
+
+/* QuickJS looks at one byte at a time, which takes longer than all the rest of a turn with a large input. */
+static bool is_ascii(const uint8_t *text, size_t len) {
+    uint64_t bits = 0, words[4];
+    for (; len >= sizeof words; text += sizeof words, len -= sizeof words) {
+        memcpy(words, text, sizeof words);
+        bits |= words[0] | words[1] | words[2] | words[3];
+    }
+    while (len) bits |= text[--len];
+    return !(bits & 0x8080808080808080);
+}
+
+/* Both of these return `undefined` for any other text. */
+
+JSValue decode_ascii(JSContext *js, const uint8_t *text, size_t len) {
+    if (!len || len > JS_STRING_LEN_MAX || !is_ascii(text, len)) return JS_UNDEFINED;
+    return js_new_string8_len(js, (const char *)text, len);
+}
+
+JSValue encode_ascii(JSContext *js, JSValueConst value) {
+    if (JS_VALUE_GET_TAG(value) != JS_TAG_STRING) return JS_UNDEFINED;
+    JSString *string = JS_VALUE_GET_STRING(value);
+    if (string->is_wide_char || !is_ascii(str8(string), string->len)) return JS_UNDEFINED;
+    return JS_NewUint8ArrayCopy(js, str8(string), string->len);
 }

@@ -47,8 +47,6 @@ void reject_promise(JSContext *js, JSValue promise, JSValue error);
 JSPromiseHook date_promise;
 uint32_t date_of_next_job(JSContext *js);
 bool is_next_job_awaited_by(JSContext *js, JSValueConst function, uint32_t *budget);
-
-/* In ascii.c. */
 JSValue decode_ascii(JSContext *js, const uint8_t *text, size_t len);
 JSValue encode_ascii(JSContext *js, JSValueConst value);
 

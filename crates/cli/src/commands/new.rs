@@ -67,7 +67,6 @@ impl Language {
                 (".gitignore", "/target/\n/*.wasm\n"),
                 ("sdk/js/build.sh", sdk!("js/build.sh")),
                 ("sdk/js/prelude.js", sdk!("js/prelude.js")),
-                ("sdk/js/ascii.c", sdk!("js/ascii.c")),
                 ("sdk/js/jobs.c", sdk!("js/jobs.c")),
                 ("sdk/js/runtime.c", sdk!("js/runtime.c")),
                 ("sdk/c/build.sh", sdk!("c/build.sh")),
