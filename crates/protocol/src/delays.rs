@@ -84,7 +84,6 @@ impl Delays {
     }
 
     /// The longest of the recent stalls.
-    #[allow(dead_code, reason = "a source that limps will ask")]
     pub fn stall(&self, now: Time) -> Duration {
         self.stalls.get(now).unwrap_or_default()
     }
@@ -94,7 +93,6 @@ impl Delays {
         self.last_stall.end.since(self.last_stall.start.max(time))
     }
 
-    #[allow(dead_code, reason = "a source that limps will ask")]
     pub fn running_for(&self, now: Time) -> Duration {
         now.since(self.last_stall.end)
     }

@@ -14,6 +14,8 @@
 
 use std::time::Duration;
 
+use crate::Time;
+
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -27,6 +29,15 @@ const fn millis(span: Duration) -> usize {
 
 /// Raft's clock. A tick that is missed is never made up.
 pub(crate) const TICK: Duration = ms(25);
+/// Ticks fall on multiples of this, so a host's sessions share wake-ups and packets. If all ticked at once, the round
+/// would delay their inputs.
+const TICK_GRID: Duration = ms(5);
+
+/// About [`TICK`] later.
+pub(crate) fn tick_after(now: Time) -> Time {
+    (now + (TICK - TICK_GRID / 2)).round_up(TICK_GRID)
+}
+
 pub(crate) const HEARTBEAT_TICKS: usize = 2;
 /// The election timeout that a leader asks for until it has measured its crew, and its bounds afterwards.
 pub(crate) const ELECTION_TICKS: usize = 16;
@@ -220,4 +231,15 @@ const PROXY_DRAINS_WITHIN: Duration = Duration::from_secs(600);
 /// For how long a proxy may still be passing on so many bytes.
 pub fn time_to_drain(bytes: usize) -> Duration {
     PROXY_TIME_PER_BYTE.mul_f64(bytes as f64).min(PROXY_DRAINS_WITHIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ticks_fall_on_common_times_and_a_little_lateness_does_not_add_up() {
+        let after = |micros| tick_after(Time::at(Duration::from_micros(micros))).since(Time::ZERO);
+        assert_eq!([0, 700, 2400, 2600, 4999].map(after), [25, 25, 25, 30, 30].map(ms));
+    }
 }

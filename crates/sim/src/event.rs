@@ -6,7 +6,7 @@ use statite_protocol::wire::{HostMessage, ToStation, Vouch};
 use statite_protocol::{Call, HostId, Index, Input, LeftOut, SessionId, Term, Ticket};
 use statite_simhost::{Step, Transfer};
 
-use crate::faults::Fault;
+use crate::faults::{Fault, Stutter};
 use crate::host::{Base, Connecting};
 use crate::incidents::Incident;
 
@@ -121,6 +121,11 @@ pub enum FaultEvent {
     RestartStation(usize),
     /// The newest list of stations reaches this host.
     Configure(HostId),
+    Stutter {
+        host: HostId,
+        stutter: Stutter,
+        until: std::time::Duration,
+    },
     Undrain(HostId),
 }
 
