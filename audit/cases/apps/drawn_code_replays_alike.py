@@ -78,7 +78,8 @@ class Function:
         body = " ".join(self.statement(True) for _ in range(self.draw.randint(1, 3)))
         return f"""(local.set $left (i32.const {self.draw.randint(1, 9)})) (block $far (block $near (loop $again {body}
             (local.set $at (i32.and (i32.add (local.get $at) (i32.const 8)) (i32.const 255)))
-            (br_if $again (local.tee $left (i32.sub (local.get $left) (i32.const 1)))))) {self.store("i32", "(local.get $left)")})"""
+            (br_if $again (local.tee $left (i32.sub (local.get $left) (i32.const 1))))))
+            {self.store("i32", "(local.get $left)")})"""
 
     def text(self) -> str:
         declared = " ".join(f"(local ${kind}_{each} {kind})" for kind in ("f32", "f64", "v128") for each in range(LOCALS))
