@@ -35,7 +35,9 @@ Twelve sessions on four hosts that stay in range, in dry runs of 60 s (`dryrun/t
 | Before | 0 | 0 | 0 | 1.84 s |
 | By the clock | 0 | 6 | 0 | 0.22 s |
 | By the clock, and a follower's waits for a core count threefold | 0 | 2 | 1 | 0.22 s |
-| **Processor time** | 0 | @A@ | @B@ | @C@ s |
+| **Processor time** | 0 | 0 | 2 | 0.24 s |
+
+The last row is from a later build, with other changes in it. Its two moves at 0.4 came after those sources had found themselves saturated, which is the older rule.
 
 **My wrong guess** was that a factor of two would hide the differences between busy hosts. A host with 11 copies on 3 cores is over twice as slow as one with 8, so six sessions moved within 40 ms.
 That helped nobody, because a move frees no core: the copy stays, and replays. Weighting the follower's waits still moved some, and gave a session a fourth handover in `dryrun/tests/overload.rs`.
@@ -50,11 +52,20 @@ Other failures:
 
 ## On real hosts
 
-@REAL@
+`limping.toml` with 3 of its 20 sessions and no `busy` one, once each, on four cores of a machine that was also compiling. Only 12 and 11 of its 16 faults fired. The released build cannot run this scenario.
+
+| Build | Refusals | Latency p50, p99, worst, ms |
+|---|---|---|
+| The third row above, without the rule for the only standby | 1 | 22, 228, 2,238 |
+| The final rules | 0 | 25, 105, 775 |
+
+The target is 100 ms at p99 and 500 at worst, so **it is missed in this run, and the whole scenario has not been run on a quiet machine.** Latency was up to 175 ms here with no fault.
+In the second run, all three sessions left a lag of 40 ms with pauses of about 170 ms, and a stutter of 50 ms in 60 with 110 to 190. The throttled source stayed, and an input waited 540 ms.
 
 ## Left alone
 
 - A sudden lag of 150 ms is dealt with by [an election](fitting-timeouts.md), in about 0.1 s. This rule needs two round trips and a hop, so it would take over 0.6 s.
+- A host that only just keeps up can hand a backlog back to its faster predecessor, which must soon hand over again. That was seen in `slow-successor.toml` on a starved machine, with waits of seconds. It adds two moves.
 - A fence waits for the running batches, which on a throttled host with long turns is up to two turns.
 - Each session judges by itself. Sharing a finding would move a host's light sessions sooner, and all of them at once.
 - A host whose cores are taken by other work, while its live thread runs, is left only by the rule for saturation, after about 2 s.

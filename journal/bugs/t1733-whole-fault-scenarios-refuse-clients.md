@@ -1,14 +1,17 @@
-Open. **T1733: at their full length, `faults.toml` and `station-faults.toml` refuse clients after one fault or none, and pause for 0.3 and 1 s at p95.** Every input is served in the end.
+Open, and partly fixed. **T1733: at their full length, `faults.toml` and `station-faults.toml` refuse clients after one fault or none, and pause for 0.3 and 1 s at p95.** Every input is served in the end.
 
 Found by the lead, in [one run of each](../cost-of-the-fixes.md#the-whole-scenarios) on a machine with nothing else on it.
 A second run of each gave 39 refusals and 40 ms, and none and 15 ms.
 
 ## Cause
-Partly traced. After a power cut, a backlog was served at 403 inputs a second with 4,000 offered, on idle cores. `source/pacer.rs` takes jitter for a queue, and backs off to its least rate before it tolerates any.
+Partly traced. After a power cut, a backlog was served at 403 inputs a second with 4,000 offered, on idle cores. `source/pacer.rs` took jitter for a queue, and backed off to its least rate before it tolerated any.
 A kill 7 s later then refused the client in 2 runs of 5 of `audit/cases/files/paced_backlog_meets_a_fault.toml`.
 
 The refusals that were read all said `behind`. The lab itself was late in both runs: its relay dropped 958 packets in the first, and its load was up to 1.6 s late in the second.
 With no faults and a faster sky, the second scenario paused for 19 ms at p95 and refused nobody. `193c9407` gave 10 ms beside it.
 
+## Fix
+The pacer now [measures jitter](../pacing-a-backlog.md#jitter-is-not-a-queue), and tolerates that much from the start. Neither scenario has been run at its full length since, so other causes may remain.
+
 ## Test
-`statite run scenarios/station-faults.toml` fails. It needs a whole machine for 11 minutes, so CI has only `jitter_alone_never_lets_a_backlog_grow_for_a_whole_second`, which is expected to fail.
+`statite run scenarios/station-faults.toml` failed. It needs a whole machine for 11 minutes, so CI has only `jitter_alone_never_lets_a_backlog_grow_for_a_whole_second` and `audit/cases/run T1733`, which now pass.

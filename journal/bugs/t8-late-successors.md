@@ -16,6 +16,9 @@ Successors are still late after the loss of a host ([T11](t11-repairs-crowd-a-li
 Bases now also cross the link of a host that is lost. In four seeds of draw 186 with thinner links that cut late successors from 39 to 14, and in draw 165 from 6 to 4.
 Those 14 are in the two seeds in which a base is given up when it has nearly crossed.
 
+[K370](k370-calibrated-hosts-too-slow.md) made the hosts of `slow-sky.toml` slower than it says, so later figures for that scenario cannot be compared with the ones above. It has not been run on real hosts since.
+Dry runs of it and of `slow-successor.toml` have no late successor, and no input waits over 0.04 s. One real run of half of `slow-successor.toml`, on a machine with twice as much work as cores, had a catch-up of 18 s, waits of 5 s and a refusal.
+
 ## Cost
 None.
 
