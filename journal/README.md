@@ -65,6 +65,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Pieces of a base](parcels.md) | They travel beside QUIC, so that they can be marked and take several routes |
 | [Packets of our own on the live path](own-packets.md) | They repair nothing, and give way to QUIC at the first gap or delay |
 | [Reusing freed blocks](block-cache.md) | Busy threads keep a stack of blocks in front of mimalloc |
+| [The release profile](release-profile.md) | Link-time optimisation saves 2 to 4% for five times the build, and is left off |
 | [Timeouts that fit the crew](fitting-timeouts.md) | The source tells each follower a timeout of 45 ms or more, and the lease follows from it |
 | [A dead station, and a slow one](a-dead-station.md) | Pings tell them apart. Only the silent one is given up sooner |
 | [Not collapsing](not-collapsing.md) | A crew that is all late replaces nobody for being slow |
