@@ -4,7 +4,7 @@ Release builds use neither link-time nor profile-guided optimisation. The first 
 
 ## The problem
 
-A live thread's profile is flat: no function of ours has over 1%, and a thread that wakes finds its caches cold. So a smaller and better laid out program looked like the way to speed up all of it at once.
+A live thread's profile is flat: no function of ours has over 1%, and a thread that wakes finds its caches cold. So a smaller and better laid out program looked like the way to speed up all of it at once. [An earlier trial](sharing-a-machine.md) had found no gain.
 
 ## Link-time optimisation
 
