@@ -2,7 +2,7 @@
 
 import json
 
-from harness import advisory, case, demand, expected_to_fail, machine, scenarios
+from harness import advisory, case, demand, machine, scenarios
 
 
 @case("T13", seconds=50, cores=4, memory_gib=8)
@@ -21,7 +21,6 @@ def with_hardly_any_load():
 
 
 @case("T1403")
-@expected_to_fail("ms above the floor")
 def in_virtual_time():
     """The same scenario and limit, for each session. Syncs take 0.5 ms, and no thread waits for a core."""
     report = machine.new_directory("dry-run") / "report.json"
