@@ -59,7 +59,7 @@ They need [one more rule](modelling-vouches.md#what-they-found) than was planned
 
 ## Bare marks
 
-**Built, and not kept** (`b4335553`). Each commit costs the source two answers, a word, and a poll for each. The farm's busiest live thread had 8,600 rounds of over 1 ms in 48 s, against about 2,000 in 100 s before.
+**Built, not kept at first** (`b4335553`), **and [brought back](the-hosts-tick.md#three-changes-to-the-protocol).** Each commit costs the source two answers, a word, and a poll for each. The farm's busiest live thread had 8,600 rounds of over 1 ms in 48 s, against about 2,000 in 100 s before.
 So while word of release came, only one note in 20 ms was answered, the other commits went as marks that are only vouched for, and a word caused no poll.
 
 One run cost 131 µs an input against 135, on another machine, which is no clear gain. The price is up to 20 ms more, once, when a station stops releasing.

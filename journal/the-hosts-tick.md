@@ -7,7 +7,7 @@ Unless said otherwise, each row is one run on 32 quiet cores, with a sky twice a
 
 ## What wakes a host
 
-This was counted from the code, for a host with 50 sessions of 200 inputs a second.
+This was worked out from the code, and not measured, for a host with 50 sessions of 200 inputs a second.
 
 | Cause | Times a second | Shared by its sessions before |
 |---|---|---|
@@ -49,21 +49,41 @@ Holding them too would make the figures comparable, and make the slowest inputs 
 
 ## Three changes to the protocol
 
-RESULTS
+1. **Ticks fall on multiples of 5 ms** (`dea9d8c4`), so heartbeats, directives and their answers share wake-ups and packets. One tick for all of a host's sessions was not built: its round would delay their inputs.
+2. **[Bare marks](marks-on-the-way.md#bare-marks) are back** (`480f9bcf`). While a station releases, only a source's ticks send notes that are answered. Released messages wait in a queue of their own, which no poll looks through.
+3. **A successor opens its pipeline once its copy is at the fence,** as [tried before](unreleased/what-a-pause-is-made-of.md). It no longer waits a round for its term's empty entry.
+
+They were timed only together, against `f4916833`, on a noisy machine. Both builds hold inputs.
+
+| | Stolen, s | Hosts, stations, µs an input | Median above the floor | Control p95 | Pause p50, worst |
+|---|---|---|---|---|---|
+| `farm.toml` without | 24, 25 | 97.9, 16.9; 97.7, 16.6 | 6.2; 6.8 | 11.8; 12.4 | 6.3, 12.6; 6.8, 8.4 |
+| With | 36, 3 | 96.7, 14.4; 91.6, 16.7 | 6.8; 5.4 | 15.0; 10.1 | 4.7, 9.7; 5.1, 29.9 |
+| `half-pass.toml` without | 1 | 231, 54 | 6.7 | 7.0 | 5.7, 13 |
+| With | 20 | 238, 51 | 7.5 | 8.9 | 6.2, 32 |
+
+- **The hosts' cost did not change beyond noise,** and the tail is undecided. The pauses of 29.9 and 32 ms were not traced.
+- The farm's median pause was 1.6 ms shorter in both pairs. From the fence to the takeover took 4.4 ms in place of 4.7, and 5.0 in place of 6.3 at p90. Which change did that is not known.
+- Notes add 7% to the farm's bytes on the ground links, where they added 13%, and 17% in place of 29% in the half pass. That is the second change's doing.
+
+The price of bare marks is up to 25 ms more, once, when a station dies or stops releasing. They have no model of their own. A station treats one as the model's [early note](modelling-vouches.md), but for an entry that is already committed.
+A reader found that a mark skipped the test of which stations its source knows. So a change to a record's stations now stops marks until the next note.
+
+Of 3,000 fresh seeds, none broke a rule of safety. One had a refusal, and has one on the earlier build too. The seed that failed with the first bare marks now passes, but its timing has changed, so that proves nothing.
 
 ## How far each stage is from its limit
 
 | Stage | Now | Limit | What would close the gap |
 |---|---|---|---|
-| Live threads on `cost.toml`, µs an input | About 35, from 42 | About 18: 4 an input and 650 a tick, at two sites | Fewer cache lines for each entry, or a core that never sleeps |
+| Live threads on `cost.toml`, µs an input | 30, from 42, with [packets of our own](own-packets.md) | About 18: 4 an input and 650 a tick, at two sites | Fewer cache lines for each entry, or a core that never sleeps |
 | Live threads on `half-pass.toml` | 175 | About 55, counted in the same way at four sites | Fewer rounds. `plane-pass.toml`, which has no time to spare, pays 50 |
 | The app, on three copies of the farm | 47 before [its own changes](the-apps-half.md) | The same | A third voter without a live copy |
-| From the fence to the takeover | 4.6 to 4.7 | The hop, 3.6 | Leading before the last sync has ended, which needs the model first |
+| From the fence to the takeover | 4.4 | The hop, 3.6 | Leading before the last sync has ended, which needs the model first |
 
 ## Wrong guesses
 
-- **That sessions' own timers were the key to the plane pass.** They were many of the wake-ups, and little of the time.
-- **That half as many entries would halve the live thread's time.** It went from 95% to 84%. A session of 200 inputs a second has no two inputs to join, and acknowledgements, syncs and timers still each start a round.
+- **That sessions' own timers were the key to the plane pass.** By the count above they are many of the wake-ups. But sharing them saved nothing that these runs could show.
+- **That half as many entries would halve the live thread's time.** On `cost.toml` it went from 95% to 84%. A session of 200 inputs a second has no two inputs to join, and acknowledgements, syncs and timers still each start a round.
 
 ## Left alone
 
