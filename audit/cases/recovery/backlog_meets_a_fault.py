@@ -1,4 +1,4 @@
-"""Two sessions reopen after a power cut, on links with jitter. Their backlogs must be gone when their source is killed 7 s later."""
+"""Two sessions reopen after a power cut, on links with jitter. Their backlogs must be gone when their source dies 7 s later."""
 
 from harness import case, demand, scenarios
 
