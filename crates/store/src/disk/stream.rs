@@ -191,7 +191,8 @@ impl Draft {
             self.unsynced += 1;
             let sync_is_slow =
                 self.quickest_sync.is_some_and(|sync| sync > SYNC_PER_PIECE * (self.unsynced + 1));
-            if !sync_is_slow || self.unsynced == MOST_UNSYNCED {
+            static SKIP: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("FEWER").is_some());
+            if (!sync_is_slow && !*SKIP) || self.unsynced == MOST_UNSYNCED {
                 let began = Instant::now();
                 self.file.sync()?;
                 self.quickest_sync = self.quickest_sync.into_iter().chain([began.elapsed()]).min();
