@@ -29,7 +29,28 @@ Today's saves, closes and resumptions assume that every host was asked, so they 
 
 Showing the loss of a recovery counts as the operator's having seen it (O907). So `resume` on many sessions stops before that, and asks for the session to be resumed by itself.
 
-A trial of 400 hosts on three cores of a busy machine never came up: the hosts used all of those cores while idle, and commands reached none. The constellation needs a whole machine.
+## Times today
+
+**Nothing has been run with 1,600 hosts.** These are from one run each of `benches/constellation/run.py --hosts 96 --sessions 24 --threads 4 --seed 1 --site hornsea --site dogger-bank`, with three hosts dead, on three cores.
+The earlier build is a release build, and the later a debug build.
+
+| Seconds, median | `1795fee3` | With this change |
+|---|---|---|
+| `token` | 1.56 | 0.07 |
+| `status` | 1.58, and it fails | 1.61 |
+| `session list` | 1.57 | 1.57 |
+| `session create` | 3.22 | 3.24 |
+| `upgrade --all`, `save --all`, `close --all` | | 4.7, 11.7, 10.0 |
+
+Every 1.5 s is one pass that waits for a dead host. With all 40 farms, neither 160 nor 400 hosts came up on three cores. Idle, the 80 stations took half of those and the hosts the rest, with no one function above 2%.
+
+## What remains
+
+1. Run the constellation with 1,600 hosts on a whole machine. `b38d524f` needed eight sockets, at most 32 handshakes at once and a dial of 1.05 s to bring `status` under 2 s (`admin/src/exchange.rs` there). None of that is here.
+2. `session create` and `deploy` wait twice for the dead, so 600 creations, 16 at once, will take at least two minutes. They need a way to check a name and choose a cell without asking every host, and that is a rule of safety.
+3. `save`, `close` and `resume` on many sessions ask every host for each session. One recent survey could serve several.
+4. Stations' metrics, and headsets and pauses in the console; `host drain --plane`; `session list --site`; apps that are kept by name.
+5. The HTTP API, TLS at stations, the suite for clients, and a C# client.
 
 ## Times of `b38d524f`
 

@@ -43,6 +43,9 @@ That would prove nothing if build 6 could still decode what is new, so as build 
 | `sim/tests/mixed_builds.rs` | Builds change both ways amid overlapping faults, and every restart forgets the raise. No handshake is simulated, so the session's rule has to hold alone |
 | `cluster_one_process_at_a_time.py` | Five hosts and two stations go 6, 7, 6, 7 and are raised, with two killed sources, under six clients. A host that was silent comes back too old |
 
+800 further seeds had 2,235 upgrades of a host, 248 returns to the earlier build and 800 raised sessions, 154 of them beside outdated hosts. None failed.
+The model has 8,862 states, and a counterexample for each of its four rules.
+
 ## Found on the way
 
 The handshake still offered `statite/5`, although messages were of version 6 and the manual said 6. A host of `3b93b6a9` would have connected, and dropped every message as malformed.
@@ -50,6 +53,8 @@ The handshake still offered `statite/5`, although messages were of version 6 and
 ## Left alone
 
 - The model was written after the code. It has one source and no stations, which only the simulator covers.
+- The case has 120 inputs a second of a small app, and not the reference load. It has not been run with a separate binary as build 6, which `STATITE_6` allows.
+- No rule was removed from the real code to see the stories or the simulator fail. A patch in `planted/` should do that.
 - A recovery from disks that all lack the raising entry goes back to the earlier version, with a log that has nothing new. It is then raised again.
 - A save does not name its session's version. An old build fails on its first new record, with "malformed data". Add that with the first real change of a stored record.
 - Version 7 changes no record of a station or base, and no client's message. The rules for those are in the manual, and untested.

@@ -158,6 +158,7 @@ def main() -> None:
     parser.add_argument("steps", nargs="*", default=list(STEPS), help=f"in order, of: {' '.join(STEPS)}")
     parser.add_argument("--hosts", type=int, default=1600)
     parser.add_argument("--sessions", type=int, default=600, help="at least 20")
+    parser.add_argument("--site", action="append", help="a farm, in place of all 40; it may be given several times")
     parser.add_argument("--dead", type=float, default=0.03, help="the share of the hosts that is killed")
     parser.add_argument("--threads", type=int, default=16, help="how many sessions are created at once")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
@@ -169,7 +170,7 @@ def main() -> None:
     directory.mkdir(parents=True, exist_ok=True)
     print(f"{args.hosts} hosts, {args.sessions} sessions, seed {args.seed}", flush=True)
     try:
-        with Constellation(directory, args.hosts) as sky:
+        with Constellation(directory, args.hosts, args.site) as sky:
             for step in steps:
                 step(sky, args)
             ended = [name for name, process in sky.processes.items() if process.poll() is not None]
