@@ -121,6 +121,13 @@ From seed 40,000,000,000 the simulator draws clocks at both ends of the 5%. Earl
 
 **In a story,** with hops of 4 ms, the worst input waits 110 ms where the usual one waits about 25. The first note adds a round trip to the ground, which `b38d524f` saved by a way of noting that was [unsafe](bugs/r901-one-station-hides-a-rollback.md).
 
+**With real processes,** one run of `source-loss.toml` for 110 s on 32 quiet cores, at `f4916833`: resumption took 0.10 s at the median and **0.47 s at worst, which misses the target of 0.25.** No client was refused.
+The worst was not traced. It is what the default timeout gives, so the suspects are a source that died within 50 ms of a fence, and a crew with no other copy near the log's end. The lab's relay dropped 108 packets in that run.
+A plane pass that was short of cores held about 25 elections among 200 sessions in 100 s, and refused nobody. The start of this work had collapsed there. False alarms on a quiet farm and on lossy links were not counted again.
+
+**Fresh seeds** from 44,000,000,000, with clocks that differ by 5% in all but the first 600: none of 8,700 broke a promise of safety, and 1,200 of those were harsh. Five missed a limit on service.
+44000000071 was still loading after a power cut, 44000020919 had a crew with hops of 80 ms, and 44000030794 stopped for a voter's objection. 44000020008 and 44000030409 were not traced.
+
 **Not ported: mending a deposed source's copy by a delta sync.** A source that is deposed alive drops its copy if that ran turns which the log lacks, and builds another from its own base.
 The mend keeps a copy whose state is at no position of the log, and a delta sync that fails hands such a state back as ready. Here a change of crew can also be logged ahead of a running batch. That was not shown to be safe, and false alarms are rare.
 
