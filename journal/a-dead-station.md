@@ -30,7 +30,7 @@ In stories, with hops of 4 ms:
 | Pings | A station's death adds 200 ms | It adds about 60 |
 | The list in each directive | An election beside a dead station pays that wait again | It costs no more than with both stations |
 
-With real processes, in one run of two sessions on four cores of a busy machine, the worst input took 86 ms around three deaths of a station. A source that was killed beside a dead station cost 0.24 s there:
+With real processes, in one run of two sessions on four cores of a busy machine, a source that was killed beside a dead station cost 0.24 s:
 a voter that was out of range had the longer log, won, and handed over.
 
 ## Cost

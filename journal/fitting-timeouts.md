@@ -123,7 +123,7 @@ From seed 40,000,000,000 the simulator draws clocks at both ends of the 5%. Earl
 
 **With real processes,** one run of `source-loss.toml` for 110 s on 32 quiet cores, at `f4916833`: resumption took 0.10 s at the median and **0.47 s at worst, which misses the target of 0.25.** No client was refused.
 The worst was not traced. It is what the default timeout gives, so the suspects are a source that died within 50 ms of a fence, and a crew with no other copy near the log's end. The lab's relay dropped 108 packets in that run.
-A plane pass that was short of cores held about 25 elections among 200 sessions in 100 s, and refused nobody. The start of this work had collapsed there. False alarms on a quiet farm and on lossy links were not counted again.
+A plane pass that was short of cores held about 25 elections among 200 sessions in 100 s, and refused nobody. `1795fee3` had collapsed there. False alarms on a quiet farm and on lossy links were not counted again.
 
 **Fresh seeds** from 44,000,000,000, with clocks that differ by 5% in all but the first 600: none of 8,700 broke a promise of safety, and 1,200 of those were harsh. Five missed a limit on service.
 44000000071 was still loading after a power cut, 44000020919 had a crew with hops of 80 ms, and 44000030794 stopped for a voter's objection. 44000020008 and 44000030409 were not traced.
