@@ -56,6 +56,9 @@ It also adds one to three milliseconds to the load's worst thousandth, and a pau
 
 **Two threads** keep up on the farm, but once fell 44 ms behind in the plane pass.
 
+**Three threads under faults.** In `source-loss.toml` they dropped 108 packets, and in `faults.toml` they were 5.8 ms late at p99, both on a quiet machine. That is [K8](bugs/k8-lab-falls-behind.md) again.
+So a scenario with faults keeps six, although a second run of `source-loss.toml` with three dropped nothing, and one with six was no better. The two plane passes ask for three, since their hosts are short of cores.
+
 ## Wrong guesses
 
 - That six threads left a wide margin. On the farm one thread had half of all the relay's work, whether there were three sockets, six or nine. That points to one flow, which no number of threads can divide. It was not identified: on a farm of six sessions no flow had over a tenth of the packets.
