@@ -124,3 +124,6 @@ Six runs of 120 s, side by side, with idle-priority seeds of the simulator on th
 | 3001 | An input failed that should not have. Eight later ones and two upgrades are lost | The checker lost its place at the failed input. With that one counted as failed, the same record has nothing missing or wrong. The input had run out of memory, and its client was told so. It should have succeeded after a collection, but another client's inputs ran just before, under back pressure. That looks like [the cost of O1670's fix](bugs/o1670-busy-clients-displace-a-second-try.md#cost), which is not proved |
 | 3005 | A session needed `--disks-are-current`, and no station had lost its disk since the last time | It was being restored while two of four hosts were killed, one onto an old disk. A station had been emptied 30 s before. Nothing was lost. Not traced |
 | 3004 | A session was left `disputed` | Disks from before its close had been put back, and it says so |
+
+## Short leases, own packets and rewritten code
+The runs are under way.
