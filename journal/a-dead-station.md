@@ -30,7 +30,10 @@ In stories, with hops of 4 ms:
 | Pings | A station's death adds 200 ms | It adds about 60 |
 | The list in each directive | An election beside a dead station pays that wait again | It costs no more than with both stations |
 
-With real processes, in one run of two sessions on four cores of a busy machine, a source that was killed beside a dead station cost 0.24 s:
+With real processes, two sessions at the reference rate met four deaths of a station, two of them their own. That was one run of each build, on four cores of a busy machine.
+The worst input took 123 ms, against 283 at `1795fee3`, and the usual one 19. At p99 it was 35 against 157.
+
+In another such run, a source that was killed beside a dead station cost 0.24 s:
 a voter that was out of range had the longer log, won, and handed over.
 
 ## Cost
