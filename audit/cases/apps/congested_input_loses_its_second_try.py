@@ -4,7 +4,7 @@ This app has room for one piece of garbage, and each input leaves one. Only clie
 The steps of a collection send to that client, which is therefore congested when they end.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 
 def send_five(outputs_per_step: int) -> None:
@@ -30,7 +30,6 @@ def send_five(outputs_per_step: int) -> None:
 
 
 @case("O2241")
-@expected_to_fail("sound inputs failed")
 def under_back_pressure() -> None:
     send_five(15)
 

@@ -5,7 +5,7 @@
 //! that. A new source is told that there has been a collection, and picks an event for it.
 
 use super::{Machine, Subject};
-use crate::{App, Event, Failure};
+use crate::{App, ClientId, Event, Failure};
 
 #[derive(Default)]
 pub(super) struct Collections {
@@ -22,8 +22,12 @@ impl Collections {
         self.made_for.contains(&Subject::of(event))
     }
 
-    pub fn is_made_for_an_input(&self) -> bool {
-        self.made_for.iter().any(|it| matches!(it, Subject::NextInput(_)))
+    /// The sender of the latest input among those.
+    pub fn made_for_client(&self) -> Option<ClientId> {
+        self.made_for
+            .iter()
+            .rev()
+            .find_map(|it| if let Subject::NextInput(client) = *it { Some(client) } else { None })
     }
 
     pub fn note_made_for(&mut self, event: &Event) {

@@ -19,12 +19,15 @@ pub(super) struct Queue {
     next: Option<ClientId>,
     /// Clients whose inputs must wait, and do not count as work meanwhile.
     held: Vec<ClientId>,
+    /// One input of this client goes first, even if it is held.
+    pub passes: Option<ClientId>,
 }
 
 impl Queue {
     pub fn len(&self) -> usize {
         let free = self.inputs.iter().filter(|(client, _)| !self.held.contains(client));
-        self.urgent.len() + free.map(|(_, payloads)| payloads.len()).sum::<usize>()
+        let passing = self.passes.is_some_and(|it| self.is_held(it) && self.count(it) > 0);
+        self.urgent.len() + usize::from(passing) + free.map(|(_, payloads)| payloads.len()).sum::<usize>()
     }
 
     pub fn hold(&mut self, must_wait: impl Fn(ClientId) -> bool) {
@@ -88,13 +91,16 @@ impl Queue {
 
     pub fn pop_front(&mut self) -> Option<Event> {
         self.urgent.pop_front().or_else(|| {
-            let waiting = self
-                .inputs
-                .iter_mut()
-                .filter(|(client, payloads)| !payloads.is_empty() && !self.held.contains(client));
-            let place = |client| (self.next != Some(client), self.served.iter().position(|&it| it == client));
+            let is_free = |client| self.passes == Some(client) || !self.held.contains(&client);
+            let waiting =
+                self.inputs.iter_mut().filter(|(client, payloads)| !payloads.is_empty() && is_free(**client));
+            let place = |client| {
+                let served = self.served.iter().position(|&it| it == client);
+                (self.passes != Some(client), self.next != Some(client), served)
+            };
             let (&client, payloads) = waiting.min_by_key(|(client, _)| place(**client))?;
             self.next.take_if(|it| *it == client);
+            self.passes.take_if(|it| *it == client);
             if self.served.last() != Some(&client) {
                 self.served.retain(|&it| it != client);
                 self.served.push(client);
@@ -127,6 +133,18 @@ mod tests {
     }
 
     /// O1670.
+    #[test]
+    fn only_one_input_of_a_held_client_passes() {
+        let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };
+        let mut queue = Queue::default();
+        [1, 2, 2].map(input).into_iter().for_each(|it| queue.push_back(it));
+        queue.hold(|client| client == ClientId(2));
+        queue.passes = Some(ClientId(2));
+        assert_eq!(queue.len(), 2);
+        assert_eq!(std::iter::from_fn(|| queue.pop_front()).collect::<Vec<_>>(), [2, 1].map(input));
+        assert_eq!(queue.len(), 0);
+    }
+
     #[test]
     fn the_client_to_serve_next_goes_before_one_that_was_never_served_and_only_once() {
         let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };
