@@ -113,3 +113,18 @@ By reading, unless it says otherwise:
 - A deleted `configuration` beside an intact `disk-ids` counts as an old disk, and not as an emptied one (S901).
 - The lab's site link takes 0.1 ms, which is an assumption.
 - `docs/` has about 71,000 words, and three source files have over 600 lines: `wasm.rs`, `machine.rs` and `member/mod.rs`.
+
+## Since timeouts are fitted
+
+- The slowest resumption in `source-loss.toml` takes 0.47 to 0.50 s, where the median takes 0.10. It has not been traced.
+- One run of that scenario paused for 54 to 76 ms in five planned handovers between the same two hosts, while the relay dropped packets. Two more runs of the seed did not.
+- `limping.toml` has one wait of 2.2 s. The rule for limping sources can also hand a backlog back to a faster predecessor, which adds two moves.
+- `faults.toml` refused a session after a single fault, and one input waited 30 s, in a run whose three relay threads were late. It has not been run with six.
+- The fixed seeds of `crates/sim/tests/seeds.rs` meet open bugs by chance whenever timing changes. Seed 274 met T1635, and passes only because later changes redrew it. The others that failed led to the fixes of R1522 and T1950.
+- Unanswered marks between notes have no model of their own. The station's rule for them is the model's rule for early notes.
+- Workers and the cuts that a donor keeps do not count each other's memory, so a host can pass its limit for 10 s.
+- `long-haul-bare.toml`'s processor time grew by 22% over 314 handovers, on cores that other work shared. Bytes, memory, disk and files grew by 1% at most.
+- With Debian's Rust, `apps/inspection` does not link: `pthread_create` and others are undefined. It does with rustup's target.
+- A high price for two members in one plane puts [0.4% of crews in a single plane](losing-a-plane.md).
+- Dry runs know neither the `stutter` fault nor `expect.latency_max`.
+- `member/mod.rs`, `node/replica.rs`, `io.rs` and `machine.rs` in `protocol` have over 600 lines each.

@@ -133,7 +133,7 @@ All four late reopenings are in seeds with live data, and so was a fifth, 831000
 
 | Reports | Seeds | |
 |---|---|---|
-| A close that owes outputs | 22000000337 | The checker's error by its trace, [K1892](bugs/k1892-oracle-counts-a-removed-clients-broadcasts.md#what-is-left) |
+| A close that owes outputs | 22000000337 | The checker's error by its trace, [K1892](bugs/k1892-oracle-counts-a-removed-clients-broadcasts.md) |
 | The app is told of a call again | 22000003201 | [K2090](bugs/k2090-oracle-forgets-a-retelling.md) |
 | Not reopened within 5 s | 32000000849, 32000000855, 22000000742, 22000004671, 22000007332, 22000011653 | Not traced |
 | Neither served nor refused within 2 s | 33000000781 (harsh), 32000003853, 22000004798, 22000006217, 33000008520 (harsh), 32000011985 | Not traced |

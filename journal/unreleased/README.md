@@ -30,4 +30,5 @@ The files here are its journal. **"Fixed" in one of them means fixed in `b38d524
 | Bugs | Today |
 |---|---|
 | R330, R340, H425, K510, O510, and T510 as part of T15 | Brought back, each with its file in [the journal of bugs](../bugs) |
-| T11, T21, T22, O450, O451 (now T911), O176, and parts of T5, T6, T8, T9, T12 and R130 | Open. Their fixes there rest on the features or the speed work. The files here have the traced causes |
+| T11, T21, T280, T300, and parts of T5, T6 and T22 | Brought back with the features that they rest on |
+| O451 (now T911), O176, and parts of T8, T9, T12 and R130 | Not brought back. The files here have the traced causes |
