@@ -195,3 +195,8 @@ A model that had not written them also compared these later changes:
 - O915's `they_return_after_the_loss_was_accepted_again` now expects status 1 when three hosts of five add the first stations. That is its set-up, and its demand and waits are unchanged.
 - `a_restored_app_is_given_the_answers_that_came_during_the_close` demands no repeat where it demanded three, and O40 has a second case for the history that its first no longer makes.
 - The oracle counts the new `Note::Succeeded` with `Note::Answered`, whose place it takes.
+
+## A slow source that leaves too soon for its case
+
+`slow_source_is_excused` showed that its load was too much for host 0 by an input that had waited 0.2 s. With [the rule for limping sources](leaving-a-limping-source.md), host 0 once left 0.33 s after the load rose, and the case could not be set up.
+It now also accepts that host's own notice that it left for being too slow. Its load and its demand are unchanged.

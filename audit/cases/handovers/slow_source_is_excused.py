@@ -56,7 +56,8 @@ def check(rises_after_s):
     stayed = time.time() - began
     wait(lambda: client.offered - client.acknowledged < 10, 20)
     waited = longest_wait(client, began)
-    need(waited >= 0.2, "host 0 kept up")
+    # A source that leaves promptly keeps no input waiting for long.
+    need(waited >= 0.2 or "why: TooSlow" in cluster.log(0), "host 0 kept up")
     demand(
         stayed <= 10 or waited <= 2,
         f"the session stayed on the slow host for {stayed:.0f} s, and an input waited {waited:.1f} s",
