@@ -10,7 +10,7 @@ A timer in place of the second client did not bring it about.
 An input whose collection has been made passes back pressure, and its client's later inputs do not. It was let in once already, so the client's unconfirmed outputs grow by no more than they would have then.
 Holding the other clients' inputs instead would let one slow client stop them all.
 
-The first form of the fix also let that input past the hold of a close or an upgrade. A model that had not written it found that by reading. No test covers it.
+The first form of the fix also let that input past the hold of a close or an upgrade. A model that had not written it found that ([O2242](o2242-second-try-follows-a-close.md)).
 
 ## Test
 `audit/cases/run O2241` and `only_one_input_of_a_held_client_passes`. Without the fix all five of the case's inputs fail.

@@ -5,7 +5,7 @@ import shutil
 import signal
 import time
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, wait_for
+from harness import Cluster, apps, case, demand, machine, wait_for
 
 SLOW = "(loop (br_if 0 (i32.lt_u (local.tee $work (i32.add (local.get $work) (i32.const 1))) (i32.const 2000000000))))"
 
@@ -16,7 +16,6 @@ def version(work: str) -> str:
 
 
 @case("O2243", seconds=20, cores=2)
-@expected_to_fail("denies an upgrade")
 def all_disks_go_back() -> None:
     cluster, old = Cluster(3), machine.new_directory("old") / "data"
     session, client = cluster.serve("job", apps.from_text(version("")))

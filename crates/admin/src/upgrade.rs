@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{Request, Response, UPGRADE_OVERTAKEN};
+use statite_protocol::wire::{Request, Response, UPGRADE_DISPUTED, UPGRADE_OVERTAKEN};
 use statite_protocol::{HostId, SessionId, Upgrade};
 
 use super::{Call, Operator, OperatorError, Reply};
@@ -17,7 +17,7 @@ pub enum Upgraded {
     Unchanged,
     /// It was refused or has failed, or another has taken its place.
     Refused(String),
-    /// No outcome was committed in time, and it may yet be. Or a later upgrade has hidden the outcome.
+    /// No outcome was committed in time, and it may yet be. Or a later upgrade, or a return to old disks, has hidden the outcome.
     Unknown,
 }
 
@@ -95,12 +95,14 @@ impl Operator {
             self.upload(&[source], bundle).pop().expect("one answer for each host")?;
             progress.uploaded_to = Some(source);
         }
-        progress.request = Some(upgrade);
+        let is_repeat = progress.request.replace(upgrade).is_some();
         match self.call(source, &Call::Node(request(upgrade))) {
             Ok(Reply::Node(Response::Done)) => Ok(Some(Upgraded::Done)),
             Ok(Reply::Node(Response::Pending)) => Ok(None),
             Ok(_) => Err(OperatorError::Garbled(source)),
-            Err(OperatorError::Refused { reason, .. }) if reason == UPGRADE_OVERTAKEN => {
+            Err(OperatorError::Refused { reason, .. })
+                if reason == UPGRADE_OVERTAKEN || (is_repeat && reason == UPGRADE_DISPUTED) =>
+            {
                 Ok(Some(Upgraded::Unknown))
             }
             Err(OperatorError::Refused { reason, .. }) => Ok(Some(Upgraded::Refused(reason))),

@@ -361,7 +361,7 @@ impl LifeCycle {
             () if !self.takes_inputs() => Err("the session is closing, and runs no more turns"),
             () if self.ownership.tenure != Tenure::Current => Err("the session does not own its state"),
             () if self.confirmation.as_ref().is_some_and(Confirmation::is_disputed) => {
-                Err("the session's recovered log has been contradicted; resume it first")
+                Err(crate::wire::UPGRADE_DISPUTED)
             }
             () => Ok(self.confirmation.is_none()),
         }
