@@ -126,4 +126,60 @@ Six runs of 120 s, side by side, with idle-priority seeds of the simulator on th
 | 3004 | A session was left `disputed` | Disks from before its close had been put back, and it says so |
 
 ## Short leases, own packets and rewritten code
-The runs are under way.
+A model that wrote none of this code read everything since `1795fee3`, and ran the checker of [the second check](#a-second-check) again. That one has no jobs, live data or named services. The verdicts are model-labelled.
+
+Leases now start at 58 ms, so it gained faults of about that length. They come in bursts of 4 to 14, and strike sources and stations, alone or several at once:
+
+- pauses of 30 to 300 ms;
+- links that are cut or delayed for as long, in one direction or both, or that repeat and reorder half their packets.
+
+It also gained two checks, of which the second was not in the first five runs. The service must get no call of a term after one of a later term. And on the wire, the numbers of a connection's [own packets](own-packets.md), which are their nonces, must only rise.
+The checker still caught each of seven corruptions of a record. The two new checks were not tried on a faulty build.
+
+| Binary | Runs | Faults drawn | Short pauses and cuts in those | Acknowledged inputs | Effects | Terms | Own packets |
+|---|---|---|---|---|---|---|---|
+| A build from before limping sources and bare marks, on overloaded cores | 5 | 83 | 291 | 133,742 | 7,040 | 337 | Not counted |
+| `9bcf066d`, with one or two cores a run | 7 | 156 | 505 | 300,130 | 11,939 | 553 | 2.7 million |
+| `af78b710`, with two cores a run, beside other tests | 6 | 162 | 441 | 312,457 | 14,907 | 496 | 2.9 million |
+
+No input was lost, no output was wrong and no effect was applied twice. No old term called the service, and no nonce was repeated. The machine was shared, so no limit on time was judged.
+The last six runs had 23 power cuts, 7 more in which any hosts' disks went back, and starts on 30 old, 18 empty and 7 damaged disks. `--disks-are-current` was given 7 times, each after disks had been spoilt.
+These runs never put both stations back, and accepted no loss. The only later change to the product is the fix of O2243, which was read and not run here.
+
+- One run at `af78b710` was flagged for an upgrade that the command had denied and the history has. That is [O2243](bugs/o2243-committed-upgrade-is-denied.md), which `1795fee3` has too.
+- In another, one client was refused as `unreachable` during a burst of short pauses, while its session was being closed and saved. The script keeps no record of a run that it does not flag, so this was not traced.
+- One run at `9bcf066d` was flagged as 3001 was, above: a sound input failed under back pressure. With that input counted as failed, the record has nothing missing or wrong.
+  This time it was traced, to [O2241](bugs/o2241-congested-input-loses-its-second-try.md). The first guess at a case had a timer overtake the input, and passed. It takes a second client.
+- Three of the first five runs took 21 to 61 s to serve everybody again. In the worst, inputs that loop for ever needed up to 15 s each for their second of processor time. The other two were not traced. All later runs but one leave that input out.
+- One more run began on `1795fee3`, and is not counted. Hosts of the new build refused its directories with a clear error, since a crew's record has gained a field within version 6, which was never released.
+
+### Aimed runs
+| What was tried | Result |
+|---|---|
+| 76 drawn apps of 60 functions each, with NaNs, SIMD, long sums and small loops. They ran on `1795fee3`, and their saves were replayed on a new build, the last 40 on `af78b710` | All three engines agree with every log. `drawn_code_replays_alike` keeps two of them. One batch gave no verdict, since its directory was deleted by mistake, and was run again |
+| The donor of a 32 MiB base is killed at about 70%, while the app fills and zeroes pages | Another donor completed it, in 7 s where a whole base takes 13. The two states' hashes agree |
+| `close --all --save` is killed and repeated, while a source is paused and killed | Each save has every acknowledged input |
+| `close --all` after a save that one session has outrun | That session is kept |
+| Every flag that accepts a risk, with `--all` | [O2240](bugs/o2240-many-sessions-take-risky-flags.md) |
+
+Not tried: a source so busy that it takes two ticks together, a source that limps for long, appends across thin links, the console, and an upgrade from `3b93b6a9` or between two versions of the protocol. Those rest on their authors' tests.
+
+### Found by reading
+- A bare mark skipped a note's test that the source knows all of the record's stations. A station now takes none between a change to that list and the next note. No harm from it was shown. Bare marks are not in the model.
+- The first fix of O2241 let an input run after a close had begun: [O2242](bugs/o2242-second-try-follows-a-close.md).
+- Nothing was found in the rewriting of modules, own packets, leases, the cache of blocks, syncs on the live thread or the reuse of memory for bases.
+
+### Are the changed tests as strict?
+| Change | Verdict |
+|---|---|
+| The oracle's close, for K1892 | Yes. It excuses only a client that has never joined, and that started under 200 ms before the first request to close |
+| The oracle's retelling, for K2090 | It allows one case more, and is still bounded by one telling. Its seed no longer reached that case, so it was given a unit test |
+| Seven stories that start from long timeouts, and one that watches for 1 s in place of 0.6 | Yes. Their assertions are the same, and they need a lease that outlasts an election |
+| A dead station's pause, in `vouching.rs` | Yes. It follows the new rule, and is now bounded on both sides |
+| A backlog of long turns, in `slow_hosts.rs` | Yes, with one more assertion |
+| `slow_source_is_excused.py`, for T3 | Yes. Its demand is the same, and T3 would still break it. Its set-up now accepts any `TooSlow` in the host's log, even from the warm-up, so it could pass without having tested anything |
+| `drawn_skies_strand_sessions.py` | Yes. It has the same seeds and one more demand, and two marks of failure are gone |
+| The lab's count of relay threads | It only states a setting. A run's own limit on the relay's lateness is unchanged |
+| `flipped_memory.c` | Yes. It flips the same bits. That the crash which prompted it was the test's own is likely, and not proved |
+| Three fingerprints of stored types | They changed with no new version, which holds only because version 6 is unreleased |
+| Calibrated hosts, for K370 | They are faster under load than they were, so `slow-sky.toml`'s figures cannot be compared with earlier ones |
