@@ -248,7 +248,7 @@ def main() -> None:
     seconds = [event for event in events if event["event"] == "second"]
     print("latency p50/p99/p99.9/max", "/".join(f"{report['latency_ms'][key]:.1f}" for key in ("p50", "p99", "p999", "max")))
     print_counters(samples, report["inputs"]["served"] / report["duration_s"])
-    print_phases(out, events, report["lab"]["load_start_s"])
+    print_phases(out, events, seconds[0]["at_s"])
     print_worst_seconds(samples, seconds)
     if stacks:
         print_stacks(stacks, roles)
