@@ -35,3 +35,26 @@ Times are in ms. Each column is one run.
 
 A live thread's time is flat. In the cost run the protocol took 24%, sending in the kernel 12, QUIC 10, sleeping and waking 7, the allocator 7, copying 4, receiving 3.5 and encryption 3.
 Of the lab's time, 60 µs is six relay threads that poll, mostly for nothing.
+
+## Each change by itself
+
+Short runs, one for each figure, with the sky twice as fast. They have 6 to 14 handovers, so they rank medians and costs, and say little about a tail. Compare only within a row, since machines differ.
+
+| Change | Scenario | Stolen | Hosts, µs | Stations, µs | Median above the floor | Control p95 | Kept |
+|---|---|---|---|---|---|---|---|
+| Whole ticks, `8b940e04` | Cost | 2, 1 | 82 to 70 | 23 to 24 | 5.5 to 5.1 | 9.1 to 7.4 | Yes |
+| | Farm | 32, 4 | 124 to 119 | 20 to 23 | 6.7 to 5.9 | 14 to 11 | |
+| Then a clients' tick of 2 ms, which also halved the relay's threads | Farm | 4, 0 | 119 to 107 | 23 to 21 | 5.9 to 5.6 | 11 to 7.8 | No |
+| Or rounds 400 µs apart, which added 0.7 to the fence | Farm | 4, 1 | 119 to 113 | 23 to 23 | 5.9 to 6.3 | 11 to 9.2 | No |
+| Packets of our own, `9c7d7121`, two pairs | Cost | Under 1 | 79 to 74 | 24 to 21 | 5.4 to 4.9 | 8.2 to 6.7 | Yes |
+| A busy source takes two ticks together, `98733a09` | Cost | 1, 0 | 72 to 64 | 20 to 18 | 5.1 to 5.5 | 12 to 6.9 | Yes |
+| | Farm | 2, 2 | 118 to 109 | 20 to 18 | 5.0 to 6.0 | 8.2 to 6.6 | |
+| Shared ticks, bare marks and an early pipeline, `636a62c7`. The median pause fell by 1.7 in both | Farm | 24, 36 | 98 to 97 | 17 to 14 | 6.2 to 6.8 | 12 to 15 | Yes |
+| | Farm | 25, 3 | 98 to 92 | 17 to 17 | 6.8 to 5.4 | 12 to 10 | |
+| Three relay threads that share sockets, in place of six. The lab fell from 12.5 cores to 9.4 | Farm | | | | 5.5 to 5.1 | | Yes |
+| Fewer writes by stations and bases, unsafe, as a bound. Two pairs, real sky | Cost | Under 1 | 58 to 57 | 22 to 21 | 4.5 to 4.2 | 10 to 6.6 | No |
+| Link-time optimisation, whose build takes 847 s and not 164 | Cost | 79, 36 | 55 to 54 | 14 to 14 | | | No |
+
+The changes to the app's compiled code and to transfers were not timed by themselves.
+
+**Stolen time lowers the cost and raises the tail**, because batches grow. The farm's 110 µs above, with 658 s stolen, was 124 with 32. So a cost means little without it.
