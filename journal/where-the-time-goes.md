@@ -58,3 +58,69 @@ Short runs, one for each figure, with the sky twice as fast. They have 6 to 14 h
 The changes to the app's compiled code and to transfers were not timed by themselves.
 
 **Stolen time lowers the cost and raises the tail**, because batches grow. The farm's 110 µs above, with 658 s stolen, was 124 with 32. So a cost means little without it.
+
+## After, at `db4fd50d`
+
+The second run of each of the three pairs below, without `perf`.
+
+| | Farm, 130 s | Plane pass, 125 s | Cost, 32 s, sky twice as fast | Limit |
+|---|---|---|---|---|
+| Seed, stolen | 95102, 1 | 95112, 52 | 95122, 0 | |
+| Refusals | 0 | 0 | 0 | |
+| Input: p50, p99 | 17.9, 20.3 | 26.7, 98 | 17.7, 21.0 | 12.8 |
+| Pause: p50, 90%, last | 4.5, 5.6, 6.3 | 33, 72, 107 | 4.1, 7.0, 7.0 | 3.6 |
+| Base cut and sent, s: 50%, 90%, last | 4.4, 13, 21 | 1.4, 4.6, 9.1 | 5.6, 10, 13 | 0.6, unpaced |
+| Loaded and caught up, s | 0.26, 0.55, 0.68 | 0.02, 0.05, 0.57 | 0.06, 0.10, 0.17 | 0.09 at full size |
+| Fence to takeover | 4.3, 4.8, 5.0 | 6.7, 12, 38 | 4.5, 4.8, 4.8 | 3.6 |
+| Gap in outputs | 5.1, 6.1, 6.6 | 9.7, 19, 47 | 5.3, 7.8, 7.8 | 3.6 |
+| Hosts, µs an input | 84 | 154 | 50 | The app's turns, about 30 on the farm |
+| Of that: live thread, replay, run, log, transfers | 34, 25, 15, 6, 4 | 76, 39, 20, 7, 8 | 30, 5, 1, 4, 9 | |
+| Stations; lab, µs | 17; 68 | 18; 93 | 14; 64 | |
+| Context switches, UDP sends an input | 1.6, 1.4 | 2.0, 2.0 | 1.3, 1.0 | |
+| Busiest live thread, % running, waiting for a core | 81, 0 | 62, 26 | 75, 0 | |
+| Live threads' processor time that is in the kernel, % | 27 | 20 | 27 | |
+| Busiest log writer, % running, waiting for a core, on disk | 19, 9, 49 | 9, 13, 38 | 17, 9, 39 | |
+| Disk: writes and flushes a second, % busy | 33,800, 6,900, 97 | 34,900, 3,300, 99 | 30,100, 6,400, 92 | |
+| Idle cores | 15.1 | 3.9 | 19.1 | |
+| Why the last were last | The slowest bases all went to one host, which took 18 sessions together. The slowest inputs have no single cause | Too few cores. In the worst seconds the busiest live thread waited for one 38 to 44% of the time, and a link was 90% full | As the farm | |
+
+Cutting a base and sending it are one phase here, and so are loading and catching up, since no notice falls between them. *Gap in outputs* is what a client saw around the fence.
+
+**The farm's median input and its pause at 90% are within twice their limits, and its cost is not.** The plane pass is far from all three.
+
+## Against `3b93b6a9`
+
+Three pairs in alternating order, with seeds 95101 to 95103, 95111 to 95113 and 95121 to 95123. Every input was served. Every run ends in `FAILED`, for its median and for being shorter than its scenario.
+Costs are µs an input while the load ran. The farm has 24 handovers, so its p95 is the second worst. The plane pass has 200, and the cost run 7 to 9.
+
+| | | Stolen | Refusals | Pause p50 | Pause p95 | Control p95 | Latency p50 | Latency p99 | Hosts | Stations | Lab | Together |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Farm | `3b93b6a9` | 26, 57, 2 | 0 | 7.1, 8.1, 5.9 | 12.6, 16.7, 9.1 | 13.6, 12.2, 10.5 | 24.9, 25.0, 24.4 | 29.9, 31.9, 27.5 | 119, 119, 114 | 18, 17, 18 | 106, 106, 105 | 244, 242, 238 |
+| | `db4fd50d` | 4, 1, 2 | 0 | 4.7, 4.5, 4.5 | 8.2, 5.7, 6.3 | 6.6, 6.4, 7.1 | 17.9, 17.9, 18.0 | 20.8, 20.3, 20.4 | 86, 84, 83 | 17, 17, 17 | 69, 68, 68 | 171, 170, 167 |
+| Cost | `3b93b6a9` | 0, 2, 0 | 0 | 6.6, 5.7, 12.6 | 8.5, 7.2, 12.9 | 14.2, 15.6, 11.9 | 24.3, 24.1, 24.3 | 27.5, 28.6, 27.5 | 78, 76, 73 | 18, 18, 17 | 96, 95, 95 | 192, 189, 186 |
+| | `db4fd50d` | 0, 0, 0 | 0 | 4.1, 4.1, 5.0 | 5.9, 7.0, 7.2 | 5.7, 7.4, 6.3 | 17.7, 17.7, 17.8 | 20.5, 21.0, 20.9 | 52, 50, 50 | 14, 14, 14 | 64, 64, 63 | 131, 128, 128 |
+| Plane pass | `3b93b6a9` | 42, 7, 1 | **6, 6**, 0 | 70, 49, 40 | 390, 181, 113 | 261, 247, 129 | 52, 47, 37 | 1,994, 1,050, 210 | 143, 145, 145 | 12, 13, 15 | 127, 128, 126 | 282, 285, 286 |
+| | `db4fd50d` | 35, 52, 3 | 0 | 43, 33, 31 | 99, 78, 84 | 90, 81, 62 | 26, 27, 24 | 120, 98, 74 | **156, 154, 157** | **18, 18, 21** | 93, 93, 93 | 267, 265, 270 |
+
+- Only the farm's third pair had equally little time stolen, so it is the fairest for the tail.
+- **The plane pass costs hosts 8% more, and stations about 40% more.** Its live threads went from 52 µs to 78, and now do some of the log's syncs. Its hosts also have three more cores, which the lab's relay gave up, so not all of its gain is the runtime's. The relay dropped packets in all three old runs and one new one.
+- The goals were a pause of 5.6 at p95 and half the cost. Both are missed: the best run had 5.7, and hosts cost 29% less on the farm and 33% less without the app.
+
+## What stands in the way
+
+| Of | Measurement |
+|---|---|
+| The median, 5.1 above the floor | The log's sync and the station's are in series, on one disk that is 97% busy. Taking two ticks together adds 0.4 to 1.0 |
+| The cost | Live threads take 30 of the runtime's 50 µs, and their profile is flat. With 500 inputs a second in a session, in `half-pass.toml`, they take 160, since little is batched |
+| The plane pass | Threads of hosts wait for a core, about 20 at any time, and the lab takes 9 of the 32. It needs more machines before it says much about the runtime |
+
+## Single runs
+
+| Scenario | Commit, seed | Stolen | Result |
+|---|---|---|---|
+| `source-loss`, 110 s | `f4916833`, 95045 | 1 | Resumed in 0.10 s at the median and 0.47 at worst. **Five planned pauses of 54 to 76**, all from one host within 2 s, and the relay dropped 108 packets. Not explained |
+| `source-loss`, 66 s, twice | `9bcf066d`, 95045 | 1; 16 with six relay threads | Pause p95 7.9 and 12.9. The slowest resumed in 0.50 and 0.22 s. The long pauses did not come again |
+| `limping` | `9bcf066d`, 95050 | 14 | Every input served, with no refusal and 25 moves from slow sources. **The slowest input took 2,187, where the scenario allows 500** |
+| `faults`, 60 s | `f4916833`, 95046 | 0 | Every input served. **Four refusals broke the promise that they are rare**, three catch-ups were late, and one input waited 30 s. The relay was 5.8 late at p99, over its limit of 3. No older build was run beside it |
+| `half-pass`, 82 s | `f4916833`, 95043 | 1 | Pause 5.7 at p50 and 10.7 at p95, for 231 µs |
+| `dense`, 25 s | `f4916833`, 95047 | 0 | Latency 22 at p50 and 81 at p99, with no refusal, for 78 µs |
