@@ -85,7 +85,7 @@ The stops of vision and the expert's delay are still printed, but are no longer 
 
 On four busy cores every answer was right in two runs of about 45 s, but jobs were starved, and only a tenth of the frames were decoded. So the case in CI checks answers and no times.
 A third run there, in a debug build with real weights, had a call of 25 s answered across 4 moves, and overlays current 435 ms after the outage. It missed every other target: a pause of 73 ms at p95 with a control of 89,
-medians of 30 ms with vision and 51 without, a cost of 1.42, and 6,322 stale packets dropped. That says little, since the trial wants 12 idle cores. **It has not yet been run on a quiet machine with today's code.**
+medians of 30 ms with vision and 51 without, a cost of 1.42, and 6,322 stale packets dropped. That says little, since the trial wants 12 idle cores. [On a quiet machine](where-the-time-goes.md#single-runs) it met every target but the pause, which was 11.5 ms at p95.
 
 ## Left alone
 

@@ -73,7 +73,7 @@ The second run of each of the three pairs below, without `perf`.
 | Loaded and caught up, s | 0.26, 0.55, 0.68 | 0.02, 0.05, 0.57 | 0.06, 0.10, 0.17 | 0.09 at full size |
 | Fence to takeover | 4.3, 4.8, 5.0 | 6.7, 12, 38 | 4.5, 4.8, 4.8 | 3.6 |
 | Gap in outputs | 5.1, 6.1, 6.6 | 9.7, 19, 47 | 5.3, 7.8, 7.8 | 3.6 |
-| Hosts, µs an input | 84 | 154 | 50 | The app's turns, about 30 on the farm |
+| Hosts, µs an input | 84 | 154 | 50 | The app's turns: about 30 on the farm, estimated from their earlier share |
 | Of that: live thread, replay, run, log, transfers | 34, 25, 15, 6, 4 | 76, 39, 20, 7, 8 | 30, 5, 1, 4, 9 | |
 | Stations; lab, µs | 17; 68 | 18; 93 | 14; 64 | |
 | Context switches, UDP sends an input | 1.6, 1.4 | 2.0, 2.0 | 1.3, 1.0 | |
@@ -82,7 +82,7 @@ The second run of each of the three pairs below, without `perf`.
 | Busiest log writer, % running, waiting for a core, on disk | 19, 9, 49 | 9, 13, 38 | 17, 9, 39 | |
 | Disk: writes and flushes a second, % busy | 33,800, 6,900, 97 | 34,900, 3,300, 99 | 30,100, 6,400, 92 | |
 | Idle cores | 15.1 | 3.9 | 19.1 | |
-| Why the last were last | The slowest bases all went to one host, which took 18 sessions together. The slowest inputs have no single cause | Too few cores. In the worst seconds the busiest live thread waited for one 38 to 44% of the time, and a link was 90% full | As the farm | |
+| Why the last were last | The slowest bases all went to one host. The slowest inputs have no single cause | Too few cores. In the worst seconds the busiest live thread waited for one 38 to 44% of the time, and a link was 90% full | As the farm | |
 
 Cutting a base and sending it are one phase here, and so are loading and catching up, since no notice falls between them. *Gap in outputs* is what a client saw around the fence.
 
@@ -124,3 +124,10 @@ Costs are µs an input while the load ran. The farm has 24 handovers, so its p95
 | `faults`, 60 s | `f4916833`, 95046 | 0 | Every input served. **Four refusals broke the promise that they are rare**, three catch-ups were late, and one input waited 30 s. The relay was 5.8 late at p99, over its limit of 3. No older build was run beside it |
 | `half-pass`, 82 s | `f4916833`, 95043 | 1 | Pause 5.7 at p50 and 10.7 at p95, for 231 µs |
 | `dense`, 25 s | `f4916833`, 95047 | 0 | Latency 22 at p50 and 81 at p99, with no refusal, for 78 µs |
+| `half-pass`, 82 s | `db4fd50d`, 95130 | **141** | Pause 9.4 and 16.7, for 235 µs, with no refusal. The relay dropped 412 packets |
+| `dense`, 25 s | `db4fd50d`, 95131 | 18 | Latency 27 and 90, with no refusal and no handover, for 74 µs |
+| `apps/inspection/trial.sh` | `db4fd50d`, 3085874947 | 3 | Every answer was right over 63 moves. **The pause was 11.5 at p95, and misses 10**, with a control of 12.3. Vision changed the median latency by 0.15, jobs cost 1.16 times one host's, and overlays were current 427 after the outage |
+
+With Debian's Rust in place of rustup's, `apps/inspection` does not link: `pthread_create` and its kin are undefined.
+
+Not run: `starved-pass`, `station-faults`, `large-states`, `slow-successor`, `slow-sky`, `uneven`, and any of the three main scenarios at full length.
