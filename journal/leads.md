@@ -128,3 +128,7 @@ By reading, unless it says otherwise:
 - A high price for two members in one plane puts [0.4% of crews in a single plane](losing-a-plane.md).
 - Dry runs know neither the `stutter` fault nor `expect.latency_max`.
 - `member/mod.rs`, `node/replica.rs`, `io.rs` and `machine.rs` in `protocol` have over 600 lines each.
+- `slow_source_is_excused` accepts any `TooSlow` move of host 0 as proof of its set-up, even one from before the load rose. It should count only later ones.
+- T2200 has no test, since its seed no longer fails and no story shows it.
+- Data directories that `1795fee3` wrote are refused with a clear error, since a crew has gained its version within format 6. No release wrote them.
+- The plane pass costs hosts 8% more than at `3b93b6a9`, and stations about 40% more.

@@ -140,3 +140,16 @@ All four late reopenings are in seeds with live data, and so was a fifth, 831000
 | Refused after one fault or none | 32000001889, 22000000240, 22000003921, 32000005596, 22000006091, 22000006436, 22000012269, 2720001887 | Not traced |
 
 Nineteen of the twenty misses on service are in the 37,500 seeds with calls or the link, and one is in the other 12,500. So those features, or the load that their seeds add, may make misses more frequent.
+
+## With fitted timeouts
+
+These seeds have clocks that differ by 5%. On the protocol of `db4fd50d`, three blocks of 5,000 ran to their end, from 49,000,010,000, 49,000,020,000 and 49,000,025,000, of which the first and last were harsh. None broke a promise of safety.
+Three more blocks were stopped after a minute, with no result. The slowest seed of the first takes 8 s, and passes.
+
+| Reports | Seeds | |
+|---|---|---|
+| Neither served nor refused within 2 s | 49000010600, 49000014790, 49000027584, all harsh | Not traced |
+| Refused after one fault | 49000020094 | Not traced |
+| Not reopened within 5 s | 49000021519 | Not traced |
+
+An earlier sweep of 2,500 found [O2270](bugs/o2270-overtaken-report-repeats-a-call.md).

@@ -19,3 +19,6 @@ The longer pause without priority is not explained. One run with priority still 
 ## An attempt
 A source kept a mean, over 4 s, of how late its quickest voter answered, and waited 20 times the excess over 40 ms before it gave a follower up. That story then passed, and so did the others.
 It was not kept, since it was not run on a saturated machine, and does nothing about the elections, which need a lease that stretches.
+
+## At `db4fd50d`
+Three runs of 125 s, through one pass, had no refusal, where `3b93b6a9` had 6, 6 and none. They [paused for 78 to 99 ms at p95](../where-the-time-goes.md#against-3b93b6a9). The scenario has not been run whole.
