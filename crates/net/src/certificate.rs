@@ -25,13 +25,18 @@ pub(crate) const ISSUER_SUFFIX: &str = ".issuer.statite";
 /// A certificate that has been read. Whether anybody trusts it is for a [`Trust`](crate::Trust) to say.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Certificate {
-    pub(crate) der: CertificateDer<'static>,
+    /// In DER. If [the API](crate::delegation) has issued it, the certificate of the API's key follows.
+    bytes: Vec<u8>,
+    /// Where the holder's own certificate ends.
+    own_length: usize,
     pub identity: Identity,
     /// The fingerprint of the holder's first key. A renewal has a new key and names the first, so whatever
     /// revokes a credential revokes its renewals.
     pub fingerprint: Fingerprint,
-    /// The authority that it claims to be from. Certificates of earlier builds name none.
+    /// The authority that it claims to be from. Certificates of format 1 name none.
     pub issuer: Option<Fingerprint>,
+    /// The fingerprint of the API's credential, if that has issued it. Revoking that revokes this too.
+    pub delegated_by: Option<Fingerprint>,
     pub expires: Option<SystemTime>,
 }
 
@@ -41,7 +46,24 @@ pub struct Fingerprint([u8; 16]);
 
 impl Certificate {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
-        let der = CertificateDer::from(bytes.to_vec());
+        let (own, rest) = split_certificate(bytes)?;
+        let own = Self::parse_one(own)?;
+        if rest.is_empty() {
+            return Some(own);
+        }
+        let api = Self::parse_one(rest)?;
+        Some(Self {
+            bytes: bytes.to_vec(),
+            fingerprint: if own.identity == Identity::Api { api.fingerprint } else { own.fingerprint },
+            issuer: api.issuer,
+            delegated_by: Some(api.fingerprint),
+            expires: own.expires.into_iter().chain(api.expires).min(),
+            ..own
+        })
+    }
+
+    fn parse_one(bytes: &[u8]) -> Option<Self> {
+        let der = CertificateDer::from(bytes);
         let parsed = webpki::EndEntityCert::try_from(&der).ok()?;
         let named = |suffix| parsed.valid_dns_names().find_map(|it| it.strip_suffix(suffix)?.parse().ok());
         let own_key = Fingerprint::of(&parsed.subject_public_key_info());
@@ -55,11 +77,25 @@ impl Certificate {
             }
             _ => None,
         };
-        Some(Self { identity: Identity::of(&der)?, fingerprint, issuer, expires, der })
+        let (identity, own_length, bytes) = (Identity::of(&der)?, bytes.len(), bytes.to_vec());
+        Some(Self { bytes, own_length, identity, fingerprint, issuer, delegated_by: None, expires })
     }
 
     pub fn bytes(&self) -> &[u8] {
-        &self.der
+        &self.bytes
+    }
+
+    pub(crate) fn own(&self) -> CertificateDer<'_> {
+        self.bytes[..self.own_length].into()
+    }
+
+    pub(crate) fn intermediate(&self) -> Option<CertificateDer<'_>> {
+        self.delegated_by.map(|_| self.bytes[self.own_length..].into())
+    }
+
+    /// As TLS presents it.
+    pub(crate) fn chain(&self) -> Vec<CertificateDer<'static>> {
+        [self.own()].into_iter().chain(self.intermediate()).map(CertificateDer::into_owned).collect()
     }
 
     pub fn has_expired(&self, now: SystemTime) -> bool {
@@ -68,7 +104,16 @@ impl Certificate {
 
     /// Whether its holder has signed `message`.
     pub(crate) fn has_signed(&self, message: &[u8], signature: &[u8]) -> bool {
-        has_signed(&self.der, message, signature)
+        has_signed(&self.own(), message, signature)
+    }
+}
+
+/// The first certificate, and what follows it. DER gives a length above 127 as a count of bytes and those bytes.
+pub(crate) fn split_certificate(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    match *bytes {
+        [_, 0x81, length, ..] => bytes.split_at_checked(3 + usize::from(length)),
+        [_, 0x82, high, low, ..] => bytes.split_at_checked(4 + usize::from(u16::from_be_bytes([high, low]))),
+        _ => None,
     }
 }
 

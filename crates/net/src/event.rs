@@ -21,6 +21,8 @@ pub enum Peer {
     Client(Grant),
     /// Operators share a credential, so each connection gets a number that is never reused.
     Operator(u64),
+    /// A server of the HTTP API. No operator has the same number.
+    Api(u64),
     /// It carries copies of hosts' messages, which arrive as their senders'. Its latest connection replaces any other.
     Forwarder(SiteName),
     /// It dials hosts, and forwards as well. Datagrams go to all of its connections, and lanes to the latest.

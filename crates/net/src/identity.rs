@@ -6,6 +6,9 @@ use data_encoding::HEXLOWER;
 use rustls::pki_types::CertificateDer;
 use statite_sky::{CellId, HostId, ProcessId, SiteName, StationId};
 
+pub(crate) const API_NAME: &str = "api.statite";
+pub(crate) const CLIENT_DOMAIN: &str = "client.statite";
+
 /// What a token entitles its holder to: being one client of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Grant {
@@ -19,6 +22,8 @@ pub struct Grant {
 pub enum Identity {
     Host(ProcessId),
     Operator,
+    /// A server of the HTTP API. It may create, read and close sessions, and issue tokens.
+    Api,
     Client(Grant),
     /// It may carry sealed messages between one cell's hosts, and do nothing else.
     Forwarder {
@@ -30,13 +35,13 @@ pub enum Identity {
 }
 
 impl Identity {
-    /// Operators and stations belong to no cell, and may call any.
+    /// Operators, the API and stations belong to no cell, and may call any.
     pub fn cell(self) -> Option<CellId> {
         match self {
             Self::Host(ProcessId { cell, .. })
             | Self::Client(Grant { cell, .. })
             | Self::Forwarder { cell, .. } => Some(cell),
-            Self::Operator | Self::Station(_) => None,
+            Self::Operator | Self::Api | Self::Station(_) => None,
         }
     }
 
@@ -47,9 +52,10 @@ impl Identity {
         match self {
             Self::Host(process) => format!("{cell}h{}.host.statite", process.host.0),
             Self::Operator => "operator.statite".to_owned(),
+            Self::Api => API_NAME.to_owned(),
             Self::Client(Grant { session, client, site, .. }) => {
                 let site = HEXLOWER.encode(site.as_bytes());
-                format!("{cell}c{client}.n{site}.x{:032x}.client.statite", u128::from_be_bytes(session))
+                format!("{cell}c{client}.n{site}.x{:032x}.{CLIENT_DOMAIN}", u128::from_be_bytes(session))
             }
             Self::Station(StationId { site, number }) => {
                 format!("s{number}.n{}.station.statite", HEXLOWER.encode(site.as_bytes()))
@@ -75,6 +81,7 @@ impl Identity {
         match *labels {
             [host, "host", "statite"] => Some(Self::Host(HostId(number(host, 'h')?).in_cell(cell))),
             ["operator", "statite"] => Some(Self::Operator),
+            ["api", "statite"] => Some(Self::Api),
             [client, site, session, "client", "statite"] => Some(Self::Client(Grant {
                 session: u128::from_str_radix(session.strip_prefix('x')?, 16).ok()?.to_be_bytes(),
                 client: number(client, 'c')?,
@@ -96,6 +103,7 @@ impl fmt::Display for Identity {
             Self::Host(process) => write!(f, "host {}", process.number()),
             Self::Station(station) => write!(f, "station {station}"),
             Self::Operator => write!(f, "an operator"),
+            Self::Api => write!(f, "an API server"),
             Self::Forwarder { site, cell } => write!(f, "the forwarder of cell {cell} at site {site}"),
             Self::Client(Grant { session, client, site, .. }) => {
                 let session = u128::from_be_bytes(*session);

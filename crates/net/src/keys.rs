@@ -18,7 +18,10 @@ use rcgen::{
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use statite_sky::{CellId, ProcessId, SiteName, StationId};
 
-use crate::certificate::{self, Certificate, FIRST_KEY_SUFFIX, Fingerprint, ISSUER_SUFFIX};
+use crate::certificate::{
+    self, Certificate, FIRST_KEY_SUFFIX, Fingerprint, ISSUER_SUFFIX, split_certificate,
+};
+use crate::delegation;
 use crate::identity::{Grant, Identity};
 use crate::serde_text::serde_as_text;
 
@@ -49,7 +52,7 @@ pub struct Authority(pub(crate) CertificateDer<'static>);
 pub struct Credential {
     pub(crate) seed: Seed,
     pub(crate) certificate: Certificate,
-    issuer: Option<Authority>,
+    pub(crate) issuer: Option<Authority>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -79,7 +82,7 @@ impl Seed {
         self.key_pair().sign(message).expect("Ed25519 signs anything")
     }
 
-    fn key_pair(&self) -> KeyPair {
+    pub(crate) fn key_pair(&self) -> KeyPair {
         KeyPair::from_pkcs8_der_and_sign_algo(&self.pkcs8(), &rcgen::PKCS_ED25519)
             .expect("any 32 bytes are an Ed25519 key")
     }
@@ -152,18 +155,19 @@ impl ClusterKey {
         expires: Option<SystemTime>,
     ) -> Credential {
         let authority = self.authority();
-        let mut names = vec![identity.dns_name(), format!("{}{ISSUER_SUFFIX}", authority.fingerprint())];
-        names.extend(first_key.map(|key| format!("{key}{FIRST_KEY_SUFFIX}")));
-        let mut params = CertificateParams::new(names).expect("the names are ASCII");
-        params.distinguished_name = common_name("peer");
-        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-        if let Identity::Host(_) = identity {
-            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-        }
-        params.not_after = expires.map_or(params.not_after, |end| params.not_after.min(end.into()));
+        let mut notes = vec![format!("{}{ISSUER_SUFFIX}", authority.fingerprint())];
+        notes.extend(first_key.map(|key| format!("{key}{FIRST_KEY_SUFFIX}")));
+        let params = holder_params(identity, notes, expires);
         let issuer = Issuer::new(authority_params(), self.0.key_pair());
-        let certificate = params.signed_by(&seed.key_pair(), &issuer).expect("the parameters are valid");
-        let certificate = Certificate::parse(certificate.der()).expect("it was made just now");
+        let sign = |params: CertificateParams| {
+            params.signed_by(&seed.key_pair(), &issuer).expect("the parameters are valid")
+        };
+        let certificate = if identity == Identity::Api {
+            let intermediate = sign(delegation::as_intermediate(params));
+            delegation::certify(&seed, intermediate.der(), &seed, holder_params(identity, [], expires))
+        } else {
+            Certificate::parse(sign(params).der()).expect("it was made just now")
+        };
         Credential { seed, certificate, issuer: Some(authority) }
     }
 }
@@ -173,7 +177,24 @@ fn document_digest(document: &[u8]) -> [u8; 32] {
     blake3::derive_key("statite signed document", document)
 }
 
-fn authority_params() -> CertificateParams {
+/// `notes` are further DNS names, each of which carries a fingerprint.
+pub(crate) fn holder_params(
+    identity: Identity,
+    notes: impl IntoIterator<Item = String>,
+    expires: Option<SystemTime>,
+) -> CertificateParams {
+    let names = Vec::from_iter([identity.dns_name()].into_iter().chain(notes));
+    let mut params = CertificateParams::new(names).expect("the names are ASCII");
+    params.distinguished_name = common_name("peer");
+    params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+    if let Identity::Host(_) = identity {
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+    }
+    params.not_after = expires.map_or(params.not_after, |end| params.not_after.min(end.into()));
+    params
+}
+
+pub(crate) fn authority_params() -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = common_name("statite");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -181,7 +202,7 @@ fn authority_params() -> CertificateParams {
     params
 }
 
-fn common_name(name: &str) -> DistinguishedName {
+pub(crate) fn common_name(name: &str) -> DistinguishedName {
     let mut names = DistinguishedName::new();
     names.push(DnType::CommonName, name);
     names
@@ -213,7 +234,7 @@ impl Credential {
         &self.certificate
     }
 
-    /// The authority that issued it, unless an earlier build wrote it. Through this a host knows the cluster's
+    /// The authority that issued it, unless it is of format 1. Through this a host knows the cluster's
     /// key even when its cluster file is out of date.
     pub fn issuer(&self) -> Option<&Authority> {
         self.issuer.as_ref()
@@ -225,15 +246,6 @@ impl Credential {
             Identity::Client(grant) => Some(grant),
             _ => None,
         }
-    }
-}
-
-/// The first certificate, and what follows it. DER gives a length above 127 as a count of bytes and those bytes.
-fn split_certificate(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    match *bytes {
-        [_, 0x81, length, ..] => bytes.split_at_checked(3 + usize::from(length)),
-        [_, 0x82, high, low, ..] => bytes.split_at_checked(4 + usize::from(u16::from_be_bytes([high, low]))),
-        _ => None,
     }
 }
 
@@ -385,9 +397,11 @@ mod tests {
 
     #[test]
     fn a_token_cut_short_anywhere_is_an_error() {
-        let token = ClusterKey::generate().operator().to_string();
-        for length in 0..token.len() {
-            assert!(token[..length].parse::<Credential>().is_err(), "accepted {length} characters");
+        for identity in [Identity::Operator, Identity::Api] {
+            let token = ClusterKey::generate().issue(identity, None).to_string();
+            for length in 0..token.len() {
+                assert!(token[..length].parse::<Credential>().is_err(), "accepted {length} characters");
+            }
         }
     }
 }

@@ -27,6 +27,7 @@ mod certificate;
 mod clocks;
 mod config;
 mod congestion;
+mod delegation;
 mod endorsement;
 mod endpoint;
 mod envelope;

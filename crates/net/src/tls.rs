@@ -8,7 +8,7 @@ use quinn_proto::{Connection, Side};
 use rustls::RootCertStore;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{self, cipher_suite};
+use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
@@ -57,7 +57,14 @@ impl Extras {
 
 fn chain(own: &Config, instance: Instance) -> Result<Vec<CertificateDer<'static>>, Error> {
     let extras = Extras { instance, endorsements: own.endorsements.clone() };
-    Ok(vec![own.credential.certificate.der.clone(), postcard::to_stdvec(&extras)?.into()])
+    let mut chain = own.credential.certificate.chain();
+    chain.insert(1, postcard::to_stdvec(&extras)?.into());
+    Ok(chain)
+}
+
+/// The certificate that a peer presents, where `rest` is its [`Extras`] and then the API's certificate, if any.
+pub(crate) fn presented(own: &CertificateDer<'_>, rest: &[CertificateDer<'_>]) -> Option<Certificate> {
+    Certificate::parse(&[&own[..], rest.get(1).map_or(&[][..], |it| it)].concat())
 }
 
 pub(crate) fn dialling(
@@ -92,17 +99,25 @@ pub(crate) fn accepting(own: &Config, instance: Instance) -> Result<Arc<QuicServ
 /// The check that a handshake would make of a caller's certificate, made without one.
 pub(crate) fn verify(authorities: &[Authority], certificate: &Certificate) -> Result<(), Error> {
     let verifier = WebPkiClientVerifier::builder_with_provider(roots(authorities)?, provider()).build()?;
-    Ok(verifier.verify_client_cert(&certificate.der, &[], TLS_TIME).map(drop)?)
+    let (own, intermediate) = (certificate.own(), certificate.intermediate());
+    // TLS would ignore a second certificate that is not needed, and its issuer and expiry would then go unchecked.
+    if intermediate.is_some() && verifier.verify_client_cert(&own, &[], TLS_TIME).is_ok() {
+        return Err("the second certificate has not issued the first".into());
+    }
+    Ok(verifier.verify_client_cert(&own, intermediate.as_slice(), TLS_TIME).map(drop)?)
 }
 
 pub(crate) fn key_matches(credential: &Credential) -> bool {
-    let (chain, key) = (vec![credential.certificate.der.clone()], credential.seed.pkcs8().into());
+    let (chain, key) = (credential.certificate.chain(), credential.seed.pkcs8().into());
     CertifiedKey::from_der(chain, key, &provider()).is_ok_and(|it| it.keys_match().is_ok())
 }
 
 /// What a finished handshake has proved the peer to hold.
 pub(crate) fn peer_certificate(connection: &Connection) -> Option<Certificate> {
-    Certificate::parse(peer_chain(connection)?.first()?)
+    let chain = peer_chain(connection)?;
+    let (own, rest) = chain.split_first()?;
+    // Only a caller's second certificate is checked.
+    presented(own, if connection.side().is_server() { rest } else { &[] })
 }
 
 pub(crate) fn peer_instance(connection: &Connection) -> Option<Instance> {
@@ -143,9 +158,10 @@ fn roots(authorities: &[Authority]) -> Result<Arc<RootCertStore>, Error> {
     Ok(Arc::new(roots))
 }
 
-/// The one suite that every QUIC implementation has, which is also the cheapest per packet.
+/// The one suite that every QUIC implementation has, which is also the cheapest per packet. The provider's first choice
+/// of key exchange is P-384, which would keep the live thread busy for milliseconds at each handshake.
 #[allow(deprecated, reason = "`ring` has no post-quantum key exchange, but needs only a C compiler")]
 fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, kx_groups: vec![kx_group::X25519], ..ring::default_provider() })
 }

@@ -88,6 +88,7 @@ impl Trust {
 
     pub fn has_revoked(&self, certificate: &Certificate) -> bool {
         self.revoked_keys.contains(&certificate.fingerprint)
+            || certificate.delegated_by.is_some_and(|it| self.revoked_keys.contains(&it))
             || match certificate.identity {
                 Identity::Host(it) => self.revoked_hosts.contains(&it.host),
                 Identity::Station(it) => self.revoked_stations.contains(&it),

@@ -121,6 +121,14 @@ impl ClientCertVerifier for Verifier<dyn ClientCertVerifier> {
         chain: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
+        if chain.len() > 1 {
+            let caller = tls::presented(own, chain).ok_or(CertificateError::BadEncoding)?;
+            return match self.trust.check_issuer(&caller) {
+                Ok(()) => Ok(ClientCertVerified::assertion()),
+                Err(Invalid::Retired) => Err(CertificateError::Revoked.into()),
+                Err(_) => Err(CertificateError::UnknownIssuer.into()),
+            };
+        }
         match self.standard.verify_client_cert(own, &[], now) {
             Err(_) if self.is_endorsed(own, chain) => Ok(ClientCertVerified::assertion()),
             verdict => verdict.map_err(|error| self.explain(error, own)),

@@ -50,7 +50,8 @@ pub(crate) fn named_by(alpn: &[u8]) -> Option<u16> {
 /// version, since an operator cannot upgrade every client.
 pub(crate) fn require_current(config: &Config, peer: Identity, spoken: u16) -> Result<(), Rejection> {
     let cluster = config.trust.protocol;
-    let is_of_cluster = |it| matches!(it, Identity::Host(_) | Identity::Station(_) | Identity::Operator);
+    let is_of_cluster =
+        |it| matches!(it, Identity::Host(_) | Identity::Station(_) | Identity::Operator | Identity::Api);
     match () {
         () if spoken >= cluster || !is_of_cluster(peer) || !is_of_cluster(config.credential.identity()) => {
             Ok(())

@@ -272,3 +272,33 @@ fn each_token_on_a_shared_connection_is_judged_by_itself() {
     run([&mut shared, &mut host], |[_, host]| host.was_disconnected());
     assert_eq!(host.endpoint.connections(), 1);
 }
+
+#[test]
+fn a_token_of_the_api_is_accepted_on_every_kind_of_connection_until_the_api_is_revoked() {
+    let (world, end) = (World::new(), SystemTime::now() + DAY);
+    // The longest of each, since a proof must fit in one packet.
+    let api = world.key.renew(&world.key.issue(Identity::Api, None), None);
+    let site = "Île d'Yeu.Noirmoutier, 31 long".parse().unwrap();
+    let token = |end| api.next_token(Grant { client: u32::MAX, site, ..grant() }, &[].into(), end).unwrap();
+    let (host_config, config) = (world.host(B), world.caller(token(end)));
+    let (mut host, mut plain) = (Party::new(host_config.clone()), Party::new(config.clone()));
+    assert_eq!(call(&mut plain, &mut host), Ok(()));
+    let renewal = token(end + DAY);
+    assert!(renewal.certificate().bytes().len() < 1000);
+    config.shared.set_credential(renewal.clone());
+    run([&mut plain, &mut host], |[_, host]| {
+        host.endpoint.certificates().any(|it| it == renewal.certificate())
+    });
+
+    let mut shared = shared_by(&world, world.key.station(StationId { site, number: 1 }));
+    let slot = shared.endpoint.add_token(token(end));
+    call_as(slot, &mut shared, &mut host).unwrap();
+
+    let trust =
+        Trust { revoked_keys: [api.certificate().fingerprint].into(), ..world.key.authority().into() };
+    host_config.shared.set_cluster(AddressBook::default(), trust);
+    run([&mut plain, &mut shared, &mut host], |[plain, ..]| rejection(plain).is_some());
+    assert!(rejection(&plain).unwrap().contains("revoked"));
+    assert!(matches!(call_as(slot, &mut shared, &mut host), Err(Rejection::OwnCredentialRevoked(_))));
+    assert!(call(&mut Party::new(world.caller(api)), &mut host).unwrap_err().contains("revoked"));
+}

@@ -198,6 +198,7 @@ impl Endpoint {
             Identity::Forwarder { site, .. } => Peer::Forwarder(site),
             Identity::Station(station) => Peer::Station(station),
             Identity::Operator => Peer::Operator(self.numbered),
+            Identity::Api => Peer::Api(self.numbered),
         };
         let link = self.links.get_mut(handle);
         match link.stage {
@@ -249,7 +250,7 @@ impl Endpoint {
             }
             _ if self.config.is_site_link => false,
             (Identity::Operator, _) | (_, Identity::Operator) => true,
-            (Identity::Station(_), _) | (_, Identity::Station(_)) => is_live,
+            (Identity::Station(_) | Identity::Api, _) | (_, Identity::Station(_) | Identity::Api) => is_live,
             // A client whose cluster file lacks its cell gets a newer one from the first cell.
             (Identity::Host(host), Identity::Client(_)) | (Identity::Client(_), Identity::Host(host))
                 if host.cell.is_first() =>

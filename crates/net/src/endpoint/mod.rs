@@ -206,9 +206,12 @@ impl Endpoint {
         match peer {
             Peer::Host(host) => Some(host.in_cell(self.cell())),
             Peer::OtherCell(process) => Some(process),
-            Peer::Client(_) | Peer::Operator(_) | Peer::Forwarder(_) | Peer::Station(_) | Peer::Shared(_) => {
-                None
-            }
+            Peer::Client(_)
+            | Peer::Operator(_)
+            | Peer::Api(_)
+            | Peer::Forwarder(_)
+            | Peer::Station(_)
+            | Peer::Shared(_) => None,
         }
     }
 

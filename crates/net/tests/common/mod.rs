@@ -185,13 +185,7 @@ impl Pair {
     pub fn new(caller: Identity, delay: Duration, adjust: impl Fn(&mut Config)) -> Self {
         let (key, address) = (ClusterKey::generate(), own_address());
         let path = Path::to(address, delay);
-        let credential = match caller {
-            Identity::Host(host) => key.host(host),
-            Identity::Operator => key.operator(),
-            Identity::Client(grant) => key.token(grant),
-            Identity::Forwarder { site, cell } => key.forwarder(site, cell),
-            Identity::Station(station) => key.station(station),
-        };
+        let credential = key.issue(caller, None);
         let mut caller = config(&key, credential, any_port(), &[(B, path.address)]);
         let mut host_config = config(&key, key.host(B), address, &[]);
         adjust(&mut caller);
