@@ -32,6 +32,10 @@ install_test_tools() {
   install_packages "${packages[@]}"
   python3 -c 'import cryptography' 2>/dev/null || pip_install target/python cryptography
   command -v promtool >/dev/null || unpack_promtool
+  if ! cmp --silent .ci/openapi-requirements.txt "$TOOLS/openapi/pinned"; then
+    pip_install "$TOOLS/openapi" --requirement .ci/openapi-requirements.txt
+    cp .ci/openapi-requirements.txt "$TOOLS/openapi/pinned"
+  fi
 }
 
 # Its package would start a server, so it is only unpacked.

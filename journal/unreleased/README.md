@@ -11,7 +11,7 @@ The files here are its journal. **"Fixed" in one of them means fixed in `b38d524
 | What | Entries |
 |---|---|
 | Parking idle sessions | [parking](parking.md) |
-| An HTTP API, and stations' metrics | [http-api](http-api.md), [watching-a-fleet](../watching-a-fleet.md) |
+| Stations' metrics | [watching-a-fleet](../watching-a-fleet.md) |
 | Commands in a sky of 1,600 hosts | [finding-sessions](finding-sessions.md) |
 | Slow hosts, slow links and overload | [limping-hosts](limping-hosts.md), [slow-links](slow-links.md) |
 | Clients that send a successor copies of their inputs | [what-a-pause-is-made-of](what-a-pause-is-made-of.md) |

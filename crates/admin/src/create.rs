@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus, State};
 use statite_protocol::{
-    HostId, Index, MemberId, Needs, Position, SessionSpec, SiteId, SiteName, SpeedReport,
+    HostId, Index, MemberId, Needs, Position, RequestDigest, SessionSpec, SiteId, SiteName, SpeedReport,
 };
 use statite_sky::{BusyShares, CellId};
 
@@ -41,6 +41,8 @@ pub struct NewSession {
     /// Record its name at every station of its site first, and fail if that is taken. Otherwise the caller makes sure
     /// that the name is free, and stations learn it from the session's source.
     pub claims_name: bool,
+    /// Recorded with its name. See [`Operator::create_once`].
+    pub request: Option<RequestDigest>,
 }
 
 impl NewSession {
@@ -55,6 +57,7 @@ impl NewSession {
             salt: rand::random(),
             cell: None,
             claims_name: false,
+            request: None,
         }
     }
 
@@ -100,7 +103,11 @@ impl Operator {
             self.cell = cell;
             match self.choose_in_cell(new, &prepare) {
                 Ok(spec) => {
-                    let told = if new.claims_name { self.claim_name(&spec) } else { self.announce(&spec) };
+                    let told = if new.claims_name {
+                        self.claim_name(&spec, new.request)
+                    } else {
+                        self.announce(&spec)
+                    };
                     return told.inspect_err(|_| self.cancel_reservations(spec.founders)).map(|()| spec);
                 }
                 Err(failure) => _ = first_failure.get_or_insert(failure),

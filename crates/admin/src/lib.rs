@@ -3,6 +3,7 @@
 mod bundles;
 mod calls;
 mod cells;
+mod clients;
 mod configuration;
 mod create;
 mod departure;
@@ -12,11 +13,14 @@ mod feed;
 mod forced_close;
 mod history;
 mod names;
+mod new_name;
 mod owner;
 mod records;
 mod rejections;
 mod removal;
+mod repeats;
 mod restore;
+mod rights;
 mod shortcut;
 mod stations;
 mod stranding;
@@ -46,11 +50,14 @@ pub use self::feed::*;
 pub use self::forced_close::ForcedClose;
 pub use self::history::{Handover, Phases, Reader, handovers};
 pub use self::names::{Gap, Unheld};
+pub use self::new_name::{LONGEST_NAME, check_form_of_name};
 pub use self::owner::{OwnerError, Search};
 pub use self::records::Records;
 pub use self::rejections::{Awaited, CallError, Callers};
 pub use self::removal::Removal;
+pub use self::repeats::Created;
 pub use self::restore::{Liveness, WriteBase};
+pub use self::rights::BEYOND_THE_API;
 pub use self::stations::{LinkState, Relayed, StationCall, StationInfo, StationReply};
 pub use self::stranding::{CREW, forgotten, removal, stranded};
 pub use self::survey::{NameError, SessionSurvey, Survey};
@@ -112,6 +119,8 @@ pub enum OperatorError {
     NoAssets,
     #[error("cannot make a base of the saved state: {0}")]
     UnwritableBase(std::io::Error),
+    #[error("other attempts to create `{0}` are under way")]
+    Contended(String),
     #[error(transparent)]
     Name(#[from] NameError),
 }
@@ -155,7 +164,7 @@ impl Operator {
         credential: Credential,
         bind: Option<SocketAddr>,
     ) -> Result<Self, OperatorError> {
-        if credential.identity() != Identity::Operator {
+        if !matches!(credential.identity(), Identity::Operator | Identity::Api) {
             return Err(OperatorError::NotAnOperator(credential.identity()));
         }
         let config = cluster.caller(bind, credential.clone());

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{Request, Response, StationRequest, Trace, Wanted};
-use statite_protocol::{End, Facts, HostId, LastCrew, SessionId, SessionSpec};
+use statite_protocol::{End, Facts, HostId, LastCrew, RequestDigest, SessionId, SessionSpec};
 use statite_sky::CellId;
 
 use super::{CREW, Call, NameError, Operator, OperatorError, Records, Reply, SessionSurvey, Survey};
@@ -218,20 +218,29 @@ impl Operator {
     /// its first station. Of rivals at two sites, at least one sees the other, since each reads after it has written.
     ///
     /// Sessions that are restored from one state may share a name, since only one of them becomes its owner.
-    pub(super) fn claim_name(&mut self, spec: &SessionSpec) -> Result<(), OperatorError> {
+    pub(super) fn claim_name(
+        &mut self,
+        spec: &SessionSpec,
+        digest: Option<RequestDigest>,
+    ) -> Result<(), OperatorError> {
         let (session, facts) = (spec.id(), Facts::of_new(spec, self.cell));
         let origin = facts.origin.unwrap_or(session);
         let ensure_alone = |records: Records| {
             let is_rival = |(id, it): &(SessionId, Facts)| {
                 it.name_held().is_some() && it.origin.unwrap_or(*id) != origin
             };
-            match records.sessions().into_iter().find(is_rival) {
-                Some((id, _)) => Err(NameError::Taken { name: spec.name.clone(), id }.into()),
+            // Another attempt at the request may have started its session, and that have closed, since this one looked.
+            let earlier = || records.started_by(digest?);
+            match records.sessions().into_iter().find(is_rival).map(|(id, _)| id).or_else(earlier) {
+                Some(id) => Err(NameError::Taken { name: spec.name.clone(), id }.into()),
                 None => Ok(()),
             }
         };
-        let request =
-            StationRequest::Announce(session, Facts { cell: None, crew: None, ..facts.clone() }.into());
+        let named = Facts { cell: None, crew: None, ..facts.clone() }.into();
+        let request = match digest {
+            Some(digest) => StationRequest::AnnounceFor(session, named, digest),
+            None => StationRequest::Announce(session, named),
+        };
         let claimed = self.stations_at(spec.site).into_iter().enumerate().try_for_each(|(place, station)| {
             match self.ask_for_records(&[station], request.clone()) {
                 records if !records.has_any_answer() => Err(OperatorError::StationNeeded(station)),

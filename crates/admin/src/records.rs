@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use statite_cluster::ClusterFile;
-use statite_net::{ProcessId, SiteName, StationId};
+use statite_net::{Identity, ProcessId, SiteName, StationId};
 use statite_protocol::wire::{Coverage, StationAnswer, StationRequest, Wanted};
-use statite_protocol::{End, Facts, Index, Rank, Seq, SessionId, SiteRecords, StationRecord, Term};
+use statite_protocol::{End, Facts, Rank, Seq, SessionId, SiteRecords, StationRecord, Term};
 
 use super::{Operator, OperatorError, SessionSurvey, Survey};
 
@@ -17,8 +17,6 @@ use super::{Operator, OperatorError, SessionSurvey, Survey};
 const DIALLING_TIME: Duration = Duration::from_millis(1500);
 /// A source notes every second.
 const NOTING_TIME: Duration = Duration::from_millis(1200);
-/// A new log has this many before any client is served: its first term's, and the app's first turn.
-const FOUNDING_ENTRIES: Index = Index(2);
 
 /// Each station that was asked, in order, with its answer.
 #[derive(Debug, Default)]
@@ -70,16 +68,13 @@ impl Records {
         self.records().filter(|(id, _)| *id == session).filter_map(|(_, record)| record.mark).max()
     }
 
+    pub(super) fn started(&self) -> BTreeSet<SessionId> {
+        self.records().filter(|(_, it)| it.may_have_run()).map(|&(id, _)| id).collect()
+    }
+
     /// The sessions that no station has noted. Either every station of their site has known them since they were named,
     /// or one has, and was never told of their founders.
     pub(super) fn never_noted(&self, file: &ClusterFile) -> BTreeSet<SessionId> {
-        // Nothing is shown on the word of a station that is not relied on. It has its mark from the founders' disks.
-        let may_have_run = |it: &StationRecord| {
-            let is_noted = it.mark.is_some_and(|mark| it.is_relied_on || mark.end.index > FOUNDING_ENTRIES);
-            is_noted || it.facts.is_saved || it.facts.owner.is_some()
-        };
-        let started: BTreeSet<_> =
-            self.records().filter(|(_, it)| may_have_run(it)).map(|&(id, _)| id).collect();
         // The announcement sets this. A station that has lost it gets it back from neither a station nor a host's disk.
         let has_announcement = |facts: &Facts| facts.last_rejected == Some(Seq(0));
         let announced: BTreeSet<_> =
@@ -89,7 +84,7 @@ impl Records {
             (self.all_at_its_site(*id, has_announcement) && !self.is_any_lost(*id, file))
                 || self.all_at_its_site(*id, is_unfounded)
         };
-        announced.difference(&started).copied().filter(is_proven).collect()
+        announced.difference(&self.started()).copied().filter(is_proven).collect()
     }
 
     /// Whether every station of the session's site has its close. No crew of it can then be confirmed again.
@@ -143,7 +138,7 @@ impl Records {
         self.0.iter().filter_map(|(station, answer)| Some((*station, answer.as_ref()?)))
     }
 
-    fn records(&self) -> impl Iterator<Item = &(SessionId, StationRecord)> {
+    pub(super) fn records(&self) -> impl Iterator<Item = &(SessionId, StationRecord)> {
         self.answers().flat_map(|(_, answer)| &answer.records)
     }
 }
@@ -153,7 +148,12 @@ impl Operator {
     pub fn read_records(&mut self, wanted: Wanted) -> Records {
         let stations: Vec<_> = self.cluster.file.stations().collect();
         let mut records = self.ask_for_records(&stations, StationRequest::Read(wanted));
-        let merged = records.sessions();
+        let (merged, started) = (records.sessions(), records.started());
+        let is_operator = self.credential.identity() == Identity::Operator;
+        // Stations would refuse the API any other.
+        let may_give = |(session, facts): &(SessionId, Facts)| {
+            is_operator || (!started.contains(session) && facts.are_of_a_new_session())
+        };
         for (station, answer) in &mut records.0 {
             let Some(answer) = answer else { continue };
             let own: BTreeMap<_, _> =
@@ -163,11 +163,13 @@ impl Operator {
                 facts.label.as_ref().is_some_and(|it| it.site == station.site)
                     && own.get(session).is_none_or(|it| !it.include(facts))
             };
-            let lacking: Vec<_> = shared.filter(lacks).collect();
-            if !lacking.is_empty() {
-                // This also finds a close that kept a session out of its first answer.
-                let newer = self.ask_for_records(&[*station], StationRequest::Record(lacking));
-                answer.records.extend(newer.records().cloned());
+            let (given, reread): (Vec<_>, Vec<_>) = shared.filter(lacks).partition(may_give);
+            // Either also finds a close that kept a session out of its first answer.
+            let reread = Vec::from_iter(reread.into_iter().map(|(session, _)| session));
+            let give = (!given.is_empty()).then_some(StationRequest::Record(given));
+            let reread = (!reread.is_empty()).then_some(StationRequest::Read(Wanted::Sessions(reread)));
+            for request in give.into_iter().chain(reread) {
+                answer.records.extend(self.ask_for_records(&[*station], request).records().cloned());
             }
         }
         records
@@ -271,6 +273,7 @@ mod tests {
             coverage: Coverage::Of([].into()),
             may_lack_sessions: false,
             start: StartId(start),
+            is_refusal: false,
         };
         let answers = |starts: [Option<_>; 3]| {
             Records((1..).map(station).zip(starts.map(|it| it.map(answer))).collect())

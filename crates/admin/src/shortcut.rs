@@ -15,7 +15,7 @@ impl Operator {
     }
 
     /// `None` unless every station answers, they know one such session, and its crew shows that it is served.
-    fn find_by_stations(&mut self, name: &str) -> Option<SessionSurvey> {
+    pub fn find_by_stations(&mut self, name: &str) -> Option<SessionSurvey> {
         let wanted =
             name.parse().map_or_else(|_| Wanted::Named(name.into()), |id| Wanted::Sessions(vec![id]));
         let stations = Vec::from_iter(self.cluster.file.stations());

@@ -33,6 +33,8 @@ pub enum StationCall {
     Departure(Departure),
     /// What these revoked stations had is confirmed without them. Answered with `Info`.
     AnswerFor(BTreeSet<StationId>),
+    /// What a host makes of a `Request` from a server of the HTTP API.
+    ApiRequest(StationRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,7 +107,10 @@ impl Operator {
         stations: &[StationId],
         request: &StationRequest,
     ) -> Vec<Result<StationAnswer, OperatorError>> {
-        let answer = |reply| if let StationReply::Answer(answer) = reply { Some(answer) } else { None };
+        let answer = |reply| match reply {
+            StationReply::Answer(answer) if !answer.is_refusal => Some(answer),
+            _ => None,
+        };
         self.call_stations(stations, &StationCall::Request(request.clone()), answer)
     }
 

@@ -50,6 +50,10 @@ pub enum NameError {
     Unsure { name: String, gap: Box<Gap> },
     #[error("session {id} is called `{name}` already; close it, or choose another name")]
     Taken { name: String, id: SessionId },
+    #[error("`{0}` would be taken for an id; choose another name")]
+    LikeAnId(String),
+    #[error("a name may have at most {most} bytes, and this has {0}", most = super::LONGEST_NAME)]
+    TooLong(usize),
 }
 
 impl Operator {

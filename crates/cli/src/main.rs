@@ -1,5 +1,6 @@
 //! The `statite` command. Each subcommand is one file in `commands`, with its `Args` and its `run`.
 
+mod api;
 mod cluster_files;
 mod commands;
 mod console;

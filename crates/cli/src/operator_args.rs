@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use miette::{IntoDiagnostic, Result};
-use statite_admin::Operator;
+use miette::{IntoDiagnostic, Result, ensure};
+use statite_admin::{Operator, OperatorError};
 use statite_client::ProcessId;
+use statite_net::Identity;
 use statite_protocol::HostId;
 
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, load_cluster, read_credential};
@@ -29,6 +30,8 @@ impl OperatorArgs {
         let cluster = load_cluster(&self.cluster)?;
         let path = self.credential.clone().unwrap_or_else(|| self.cluster.with_file_name(CREDENTIAL_FILE));
         let credential = read_credential(&path)?;
+        // Hosts would refuse the API's credential part of the way through a command.
+        ensure!(credential.identity() != Identity::Api, "{}", OperatorError::NotAnOperator(Identity::Api));
         Operator::new(&cluster, credential, None).into_diagnostic()
     }
 

@@ -14,6 +14,7 @@ use statite_net::{
 use statite_protocol::ProtocolVersion;
 use statite_sky::{SiteName, SkyConfig, StationId};
 
+use crate::apps::Apps;
 use crate::revoked::Revoked;
 use crate::services::Services;
 use crate::signature_line::{self, SignedPart};
@@ -58,6 +59,9 @@ pub struct ClusterFile {
     /// The outside services that apps may call, by name.
     #[serde(default, skip_serializing_if = "Services::is_empty")]
     pub services: Services,
+    /// The HTTP API can create sessions only of these. No host deletes one that it has.
+    #[serde(default, skip_serializing_if = "Apps::is_empty")]
+    pub apps: Apps,
 }
 
 fn default_mtu() -> u16 {
@@ -97,6 +101,7 @@ impl ClusterFile {
             book,
             sky,
             services: Services::new(),
+            apps: Apps::new(),
         }
     }
 

@@ -3,6 +3,7 @@
 //! A [`ClusterFile`] is one version of it. A [`Configuration`] is what a process has learnt of the versions that
 //! operators have signed, by [`gossip`]. A [`Cluster`] is that, ready for use.
 
+mod apps;
 mod authorities;
 mod cluster;
 mod configuration;
@@ -23,6 +24,7 @@ mod stored;
 mod version;
 mod wall_clock;
 
+pub use apps::{AppVersion, Apps};
 pub use cluster::Cluster;
 pub use configuration::Configuration;
 pub use file::{ClusterFile, FileError};

@@ -9,8 +9,8 @@ use ureq_proto::http::{self, StatusCode};
 use ureq_proto::server::state::{ProvideResponse, RecvBody};
 use ureq_proto::server::{RecvRequestResult as Stage, Reply, SendResponseResult};
 
-use crate::Slot;
 use crate::connection::{Connection, TIMEOUT};
+use crate::{Protection, Slot};
 
 pub struct Request {
     head: http::Request<()>,
@@ -96,6 +96,11 @@ impl Request {
     /// A value that is not ASCII is replaced and not dropped, since a missing `Origin` is trusted.
     pub fn header(&self, name: &str) -> Option<&str> {
         Some(self.head.headers().get(name)?.to_str().unwrap_or("\u{fffd}"))
+    }
+
+    /// See [`Slot::protect`].
+    pub fn protect(&self) -> Protection<'_> {
+        self.connection.slot.protect()
     }
 
     /// Reads a body of at most `limit` bytes. A request can be answered without this.

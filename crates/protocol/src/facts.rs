@@ -31,6 +31,10 @@ pub struct Facts {
     pub last_rejected: Option<Seq>,
 }
 
+/// Stands for one request to create a session, however often that is repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestDigest(pub [u8; 16]);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Label {
     pub name: String,
@@ -100,6 +104,15 @@ impl Facts {
     pub fn for_another_station(&self) -> Self {
         let has_never_owned = self.origin.is_some() && self.owner.is_none();
         Self { last_rejected: self.last_rejected.filter(|_| has_never_owned), ..self.clone() }
+    }
+
+    /// Whether they say no more than creating a session does, or withdrawing its name.
+    pub fn are_of_a_new_session(&self) -> bool {
+        let Self { label, cell, crew, end, last_rejected, .. } = self.clone();
+        crew.iter().all(|it| (it.generation, it.since) == (Term(0), Position::GENESIS))
+            && end <= End::Closed
+            && last_rejected <= Some(Seq(0))
+            && *self == Self { label, cell, crew, end, last_rejected, ..Self::default() }
     }
 
     /// Whether merging `other` would change nothing.

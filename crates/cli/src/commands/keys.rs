@@ -29,6 +29,7 @@ use crate::new_stations::{self, MOST_STATIONS, STATIONS_PER_SITE};
   statite keys host 4 --key fleet/cluster.key --out host-4.credential
   statite keys station farm/3 --key fleet/cluster.key --out station-farm-3.credential
   statite keys operator --key fleet/cluster.key --out alice.credential
+  statite keys api --key fleet/cluster.key --out api.credential
   statite keys renew --key fleet/cluster.key fleet/*.credential
 
 Clients get theirs from `statite token`.")]
@@ -69,6 +70,8 @@ enum Action {
     },
     /// Issue a credential for an operator
     Operator(Issue),
+    /// Issue a credential for `statite api`. It can only create, read and close sessions, and let clients in or bar them
+    Api(Issue),
     /// Issue a credential for a station
     Station {
         /// Its site and number, such as farm/3
@@ -126,6 +129,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Action::Host { number, issue } => issue.write(Identity::Host(number), expires)?,
         Action::Station { station, issue } => issue.write(Identity::Station(station), expires)?,
         Action::Operator(issue) => issue.write(Identity::Operator, expires)?,
+        Action::Api(issue) => issue.write(Identity::Api, expires)?,
         Action::Forwarder { site, cell, issue } => {
             issue.write(Identity::Forwarder { site, cell: CellId(cell) }, expires)?
         }

@@ -1,5 +1,6 @@
 //! The subcommands. An error means that the command could not run.
 
+mod api;
 mod check;
 pub mod cluster;
 mod completions;
@@ -23,7 +24,7 @@ mod sim;
 mod station;
 pub mod status;
 mod terminal;
-mod token;
+pub mod token;
 mod up;
 
 use std::process::ExitCode;
@@ -39,6 +40,7 @@ pub enum Command {
     Scenario(scenario::Args),
     Keys(keys::Args),
     Token(token::Args),
+    Api(api::Args),
     Station(station::Args),
     Terminal(terminal::Args),
     Forwarder(forwarder::Args),
@@ -69,6 +71,7 @@ impl Command {
             Self::Scenario(args) => scenario::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Token(args) => token::run(args),
+            Self::Api(args) => api::run(args),
             Self::Station(args) => station::run(args),
             Self::Terminal(args) => terminal::run(args),
             Self::Forwarder(args) => forwarder::run(args),

@@ -95,7 +95,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// The file's only site or cell may no longer be the cluster's only one. A token can be issued with no host in reach, so
 /// this does not wait for long.
-fn catch_up_briefly(operator: &mut Operator) {
+pub fn catch_up_briefly(operator: &mut Operator) {
     let usual = operator.timeout;
     for (count, time) in ROUNDS {
         operator.timeout = time;

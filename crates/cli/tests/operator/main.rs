@@ -1,5 +1,6 @@
 //! docs/operating.md, followed step by step against hosts that run as processes with no emulation.
 
+mod api_credential;
 mod busy_client;
 mod cells;
 mod clocks;

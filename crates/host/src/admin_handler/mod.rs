@@ -8,7 +8,7 @@ mod upload;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use statite_admin::{Call, Reply};
+use statite_admin::{BEYOND_THE_API, Call, Reply};
 use statite_cluster::{Signed, Unusable};
 use statite_membrane::Bundle;
 use statite_net::{Endpoint, Peer};
@@ -82,6 +82,9 @@ impl AdminHandler {
     ) -> Option<Reply> {
         let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
         Some(match call {
+            Some(call) if let Err(why) = self.admin_worker.check_rights(operator, &call) => {
+                Reply::Refused(why)
+            }
             Some(Call::Node(Request::Found(spec))) if !spec.ancestors.is_empty() => {
                 Reply::Refused("a restored session must be founded from its base".into())
             }
@@ -114,12 +117,19 @@ impl AdminHandler {
 impl AdminWorker {
     fn serve(&self, operator: Peer, call: &[u8]) {
         let call = wire::decode(call).map_err(|error| error.to_string());
+        let call = call.and_then(|call| self.check_rights(operator, &call).map(|()| call));
         self.mailbox.post(match (call.clone().and_then(|call| self.execute(call)), call) {
             (Ok(_), Ok(Call::FoundFromBase(spec))) => Mail::Uploaded { by: operator, spec: spec.into() },
             (reply, _) => {
                 Mail::Answer { to: operator, reply: wire::encode(&reply.unwrap_or_else(Reply::Refused)) }
             }
         });
+    }
+
+    fn check_rights(&self, caller: Peer, call: &Call) -> Result<(), String> {
+        let is_listed = |hash| self.configurator.cluster().file.apps.values().any(|it| it.0 == hash);
+        let is_allowed = matches!(caller, Peer::Operator(_)) || call.is_open_to_api(is_listed);
+        if is_allowed { Ok(()) } else { Err(BEYOND_THE_API.into()) }
     }
 
     fn check_founding(&self, spec: &SessionSpec) -> Result<(), String> {

@@ -18,7 +18,11 @@ pub(super) fn pass_call(
     to: StationId,
     message: StationCall,
 ) -> Option<Reply> {
-    let Peer::Operator(operator) = from else { return None };
+    let (operator, message) = match (from, message) {
+        (Peer::Api(number), StationCall::Request(request)) => (number, StationCall::ApiRequest(request)),
+        (Peer::Operator(number) | Peer::Api(number), message) => (number, message),
+        _ => return None,
+    };
     let sent =
         endpoint.send(Peer::Station(to), Lane::STATION_CALLS, wire::encode(&Relayed { operator, message }));
     sent.err().map(|error| Reply::Refused(format!("cannot call station {to}: {error}")))
@@ -29,8 +33,9 @@ pub(crate) fn pass_reply(endpoint: &mut Endpoint, from: Peer, reply: Relayed<Sta
     if let StationReply::Info(info) = &mut message {
         info.is_duplicated = endpoint.duplicate_of(from) == Duplicate::Heard;
     }
-    // It fails only if the operator has given up.
-    let _ = endpoint.send(Peer::Operator(operator), LANE, wire::encode(&Reply::Station(message)));
+    let caller = if endpoint.is_connected(Peer::Api(operator)) { Peer::Api } else { Peer::Operator };
+    // It fails only if the caller has given up.
+    let _ = endpoint.send(caller(operator), LANE, wire::encode(&Reply::Station(message)));
 }
 
 /// Gives a station's address to the others of its site, so that they can call it.

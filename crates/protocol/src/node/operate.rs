@@ -103,6 +103,13 @@ impl Node {
             Request::NewestOwner(origin) => return Response::Owner(self.newest_owner(origin)),
             Request::Callers(origin) => return Response::Callers(self.callers(now, origin)),
             Request::Objectors(session) => return Response::Objectors(self.objectors(now, session)),
+            Request::Clients(session) => {
+                let member = self.replicas.get(&session).map(|it| &it.member);
+                let current =
+                    member.filter(|it| it.consensus.has_lease(now) && it.consensus.crew().is_confirmed());
+                let ledger = current.and_then(|it| it.ledger());
+                return ledger.map_or(Response::Pending, |it| Response::Clients(it.clients.statuses()));
+            }
             Request::AnnounceClose(session) => self.source(now, session).map(|it| it.announce_close(now)),
             Request::CloseAsAnnounced(session) => {
                 self.source(now, session).and_then(|it| it.close_as_announced(now))

@@ -4,6 +4,7 @@
 //! sessions has got before anyone is shown that, and every recovery needs its grant. [`record`] has the rules. This file
 //! makes sure that nothing is answered before the disk has what the answer promises.
 
+mod api;
 mod catch_up;
 #[cfg(test)]
 mod facts_tests;
@@ -46,6 +47,11 @@ pub enum StationInput<P> {
         message: ToStation,
     },
     Operator {
+        from: P,
+        request: StationRequest,
+    },
+    /// From a server of the HTTP API, which may change less than an operator.
+    Api {
         from: P,
         request: StationRequest,
     },
@@ -182,7 +188,12 @@ impl<P: Clone> Station<P> {
             StationInput::RecordsLost { orbit } => self.records_lost_until = now + orbit,
             _ if self.is_disk_stalled(now) => {}
             StationInput::Host { from, message } => self.on_host(now, from, message),
-            StationInput::Operator { from, request } => self.operate(now, from, request),
+            StationInput::Api { from, request } if !self.allows_api(now, &request) => {
+                self.answer(now, from, None)
+            }
+            StationInput::Operator { from, request } | StationInput::Api { from, request } => {
+                self.operate(now, from, request)
+            }
             StationInput::InReach(hosts) => {
                 hosts.iter().for_each(|(_, host)| self.ask_other_stations(host));
                 self.on_in_reach(now, hosts);

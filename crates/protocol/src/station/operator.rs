@@ -9,8 +9,9 @@ use crate::{SessionId, Term, Time};
 
 impl<P: Clone> Station<P> {
     pub(super) fn operate(&mut self, now: Time, from: P, request: StationRequest) {
+        let digest = if let StationRequest::AnnounceFor(.., digest) = request { Some(digest) } else { None };
         let wanted = match request {
-            StationRequest::Announce(session, facts) => {
+            StationRequest::Announce(session, facts) | StationRequest::AnnounceFor(session, facts, _) => {
                 let name = facts.label.as_ref().map(|it| it.name.clone()).unwrap_or_default();
                 if !self.records.contains_key(&session) {
                     self.site.begin(session);
@@ -21,6 +22,7 @@ impl<P: Clone> Station<P> {
                 let (listed, revoked) = (self.site.listed.clone(), self.site.revoked.clone());
                 self.update(session, |record| {
                     record.facts.merge(*facts);
+                    record.request = record.request.or(digest);
                     // Nothing has been shown yet, so the record is whole.
                     if record.mark.is_none() {
                         record.stations.extend(listed);
@@ -57,8 +59,14 @@ impl<P: Clone> Station<P> {
             }
             StationRequest::Read(wanted) => wanted,
         };
+        self.answer(now, from, Some(wanted));
+    }
+
+    /// With `None`, it refuses.
+    pub(super) fn answer(&mut self, now: Time, from: P, wanted: Option<Wanted>) {
         let answer = StationAnswer {
-            records: self.find(&wanted),
+            is_refusal: wanted.is_none(),
+            records: wanted.map(|it| self.find(&it)).unwrap_or_default(),
             coverage: self.coverage(),
             may_lack_sessions: self.may_lack_sessions(now),
             start: self.start,

@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{HostRequest, Refill};
-use crate::{End, Facts, Rank, Seq, SessionId, Term};
+use crate::{End, Facts, Index, Rank, RequestDigest, Seq, SessionId, Term};
+
+/// A new log has this many before any client is served: its first term's, and the app's first turn.
+const FOUNDING_ENTRIES: Index = Index(2);
 
 /// The default is the record of a session that the station has never heard of, or has forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,9 +29,19 @@ pub struct StationRecord {
     pub facts: Facts,
     /// The revoked stations that were so at the announcement, or that a refill has made up for.
     pub revoked: BTreeSet<u32>,
+    /// The request that named the session, if that may be repeated. No host knows it.
+    #[serde(default)]
+    pub request: Option<RequestDigest>,
 }
 
 impl StationRecord {
+    /// Whether anybody may have seen the session run. Nothing is shown on the word of a station that is not relied on,
+    /// which has its mark from the founders' disks.
+    pub fn may_have_run(&self) -> bool {
+        let is_noted = self.mark.is_some_and(|mark| self.is_relied_on || mark.end.index > FOUNDING_ENTRIES);
+        is_noted || self.facts.is_saved || self.facts.owner.is_some()
+    }
+
     /// Whether this station's note counts for a crew that has got this far.
     pub fn covers(&self, rank: Rank) -> bool {
         self.is_relied_on && self.generation == rank.generation && self.mark >= Some(rank)
@@ -62,6 +75,7 @@ impl StationRecord {
             self.generation = other.generation - 1;
         }
         self.facts.merge(other.facts.for_another_station());
+        self.request = self.request.or(other.request);
     }
 
     pub(super) fn apply(&mut self, session: SessionId, request: HostRequest) {

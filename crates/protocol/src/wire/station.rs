@@ -170,6 +170,8 @@ pub enum StationRequest {
     /// An operator gives up what only lost records had. So no record is [in doubt](StationReport::is_in_doubt) until the
     /// station restarts.
     DiscardLostRecords,
+    /// As `Announce`, and records the request that is creating the session.
+    AnnounceFor(SessionId, Box<Facts>, crate::RequestDigest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -192,6 +194,8 @@ pub struct StationAnswer {
     /// session whose crew is out of reach.
     pub may_lack_sessions: bool,
     pub start: StartId,
+    /// The request was beyond the rights of the HTTP API. None of it has been recorded, and `records` is empty.
+    pub is_refusal: bool,
 }
 
 /// Drawn at random each time that a station starts. Its disk can have been changed only if this has.

@@ -5,8 +5,9 @@ use statite_protocol::{Rank, SessionId, StationRecord};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MAGIC: &[u8; 8] = b"STATREC\n";
-const VERSION: u64 = 3;
-/// Its checksums cover only the body, and its records lack [`StationRecord::revoked`].
+/// The records of version 3 lack [`StationRecord::request`].
+const VERSION: u64 = 4;
+/// Its checksums cover only the body, and its records lack [`StationRecord::revoked`] too.
 pub(super) const EARLIER_VERSION: u64 = 2;
 /// The header is rewritten in place, so it has a sector to itself.
 pub(super) const HEADER_BYTES: usize = 4096;
@@ -82,8 +83,9 @@ pub(super) fn parse(file: &[u8], number: u64) -> Result<Contents, OtherFormat> {
         if let Some((_, body, rest)) =
             split_frame(&file[offset..]).filter(|&(found, body, _)| found == expected(body))
         {
-            // In postcard a zero is an empty set, here for the last field of a record. After any other frame it is ignored.
-            let body = [body, if is_of_earlier_version { &[0] } else { &[] }].concat();
+            // In postcard a zero is an empty set or `None`, here for the fields that earlier versions lack. After a whole
+            // frame it is ignored.
+            let body = [body, &[0, 0]].concat();
             contents.frames.push(postcard::from_bytes(&body).map_err(|_| OtherFormat)?);
             offset = file.len() - rest.len();
         } else {
@@ -104,7 +106,7 @@ pub(super) fn parse_header(file: &[u8]) -> Result<Option<(u64, u64)>, OtherForma
     let [_, version, synced, ..] = *file.as_chunks().0 else { return Ok(None) };
     let [version, synced] = [version, synced].map(u64::from_le_bytes);
     match file.starts_with(&header_of(version, synced)) {
-        true if ![EARLIER_VERSION, VERSION].contains(&version) => Err(OtherFormat),
+        true if !(EARLIER_VERSION..=VERSION).contains(&version) => Err(OtherFormat),
         is_whole => Ok(is_whole.then_some((version, synced))),
     }
 }

@@ -131,7 +131,7 @@ fn a_mark_that_is_written_alone_raises_its_record_after_a_restart() {
 fn a_later_format_is_refused_and_left_as_it_is() {
     let disk = Disk::new();
     disk.start().unwrap();
-    fs::write(disk.only_file(), format::header_of(4, 0)).unwrap();
+    fs::write(disk.only_file(), format::header_of(5, 0)).unwrap();
     assert!(matches!(disk.start(), Err(StationError::OtherFormat(_))));
     assert_eq!(fs::read(disk.only_file()).unwrap(), format::header_of(4, 0));
 }
@@ -166,7 +166,7 @@ fn an_earlier_builds_record_makes_up_only_for_revoked_stations_that_its_list_ski
     let (disk, (session, mut record)) = (Disk::new(), record(1, 4));
     record.stations = [1, 4].into();
     let mut body = postcard::to_stdvec(&Frame::Record(session, &record)).unwrap();
-    body.pop();
+    body.truncate(body.len() - 2);
     let mut bytes = format::header_of(format::EARLIER_VERSION, 0);
     bytes.resize(HEADER_BYTES, 0);
     let (length, checksum) = (body.len() as u32, xxhash_rust::xxh3::xxh3_64(&body));

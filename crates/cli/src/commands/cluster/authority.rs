@@ -241,7 +241,7 @@ fn cut_off(change: &mut Change, file: &ClusterFile, trust: &Trust) -> Vec<String
     let connected = change.operator.certificates_at(&hosts).into_iter();
     let is_needed = |it: &Certificate| match it.identity {
         Identity::Client(grant) => !file.revoked.has_client(grant),
-        other => matches!(other, Identity::Forwarder { .. } | Identity::Station(_)),
+        other => matches!(other, Identity::Forwarder { .. } | Identity::Station(_) | Identity::Api),
     };
     let old = connected.filter(|it| is_needed(it) && !trust.has_issued(it));
     reasons.extend(old.map(|it| format!("{} has a credential of the old key", it.identity)));

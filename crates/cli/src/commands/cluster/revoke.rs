@@ -3,14 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
-use statite_admin::{Call, Departure, MarksOnHosts, Operator, Reply};
+use statite_admin::{Departure, MarksOnHosts, Operator};
 use statite_cluster::{Cluster, Revoked, RevokedClient};
 use statite_net::{Fingerprint, ProcessId, StationId, Trust};
-use statite_protocol::wire::{Request, Response};
 use statite_protocol::{ClientId, HostId, SessionId};
 
 use super::change::Change;
@@ -213,13 +211,5 @@ fn fingerprints(text: &str, trust: &Trust) -> Result<BTreeSet<Fingerprint>> {
 }
 
 pub fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
-    let (call, give_up) = (Call::Node(Request::Bar { session, client }), Instant::now() + LOGGING_TIMEOUT);
-    while Instant::now() < give_up {
-        let reply = operator.source_of(session).and_then(|(source, _)| operator.call(source, &call));
-        if matches!(reply, Ok(Reply::Node(Response::Done))) {
-            return true;
-        }
-        thread::sleep(Duration::from_millis(100));
-    }
-    false
+    operator.bar(session, client, LOGGING_TIMEOUT)
 }

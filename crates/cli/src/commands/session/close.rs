@@ -46,7 +46,7 @@ pub struct Args {
 }
 
 #[derive(Clone, clap::Args)]
-struct Options {
+pub struct Options {
     /// Save it once its turns have stopped, and before anything is deleted. The directory must be new or empty. Of many sessions, each gets a directory in it
     #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["force", "discard_unsaved"])]
     save: Option<PathBuf>,
@@ -73,6 +73,13 @@ struct Options {
     wait: Duration,
 }
 
+impl Options {
+    /// With no flag but `--wait`.
+    pub fn waiting(wait: Duration) -> Self {
+        Self { save: None, discard_unsaved: false, force: false, accept_doubtful_effects: false, wait }
+    }
+}
+
 pub fn run(args: Args, operator: &mut Operator, context: &Context) -> Result<Outcome> {
     match &args.targets.session {
         Some(name) => close(name, args.options, operator, context),
@@ -93,7 +100,7 @@ impl Action for Options {
     }
 }
 
-fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Context) -> Result<Outcome> {
+pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Context) -> Result<Outcome> {
     let archive = args.save.as_deref().map(Archive::at);
     // These two must hear from every host that they can, however long that takes.
     let surveyed = match args.force || args.save.is_some() {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use bytes::Bytes;
-use miette::{IntoDiagnostic, Result, bail, ensure, miette};
+use miette::{IntoDiagnostic, Result, bail, miette};
 use serde_json::json;
 use statite_admin::{AssetSource, NameError, NewSession, Operator, OperatorError, SessionSurvey, Survey};
 use statite_client::CellId;
@@ -16,9 +16,6 @@ use crate::commands::deploy::{movable, movable_bundle};
 use crate::operator_args::OperatorArgs;
 use crate::output::list;
 use crate::service_args::{APPLY_IT, ensure_app_may_call};
-
-/// Stations write a session's name with each of its marks.
-const LONGEST_NAME: usize = 1024;
 
 /// Start a session of an app over a site
 #[derive(clap::Args)]
@@ -54,8 +51,7 @@ pub struct NameCheck {
 }
 
 impl NameCheck {
-    /// Fails if an open session has the name, other than those that `may_share` it. It changes nothing, and returns the
-    /// abandoned sessions that must be closed before the name is used.
+    /// See [`Operator::check_name`].
     pub fn run(
         &self,
         operator: &mut Operator,
@@ -63,25 +59,10 @@ impl NameCheck {
         name: &str,
         may_share: impl Fn(&Survey, SessionId) -> bool,
     ) -> Result<Vec<SessionId>> {
-        ensure!(name.parse::<SessionId>().is_err(), "`{name}` would be taken for an id; choose another name");
-        ensure!(
-            name.len() <= LONGEST_NAME,
-            "a name may have at most {LONGEST_NAME} bytes, and this has {}",
-            name.len()
-        );
-        let abandoned = operator.find_abandoned(survey, name).into_diagnostic()?;
-        let held =
-            survey.sessions().into_iter().filter(|it| it.status().name == name && survey.holds_its_name(it));
-        let mut namesakes = held.map(|it| it.id()).chain(survey.unheld().into_iter().map(|it| it.id));
-        let name = name.into();
-        match (namesakes.find(|&id| !abandoned.contains(&id) && !may_share(survey, id)), survey.gaps.first())
-        {
-            (Some(id), _) => bail!("{}", NameError::Taken { name, id }),
-            (None, Some(gap)) if !self.name_is_unused => {
-                bail!("{}; or give --name-is-unused", NameError::Unsure { name, gap: gap.clone().into() })
-            }
-            _ => Ok(abandoned),
-        }
+        operator.check_name(survey, name, self.name_is_unused, may_share).map_err(|error| match error {
+            OperatorError::Name(NameError::Unsure { .. }) => miette!("{error}; or give --name-is-unused"),
+            _ => miette!("{error}"),
+        })
     }
 }
 
@@ -97,12 +78,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     operator.ensure_stations_answer(site_name).into_diagnostic()?;
     let abandoned = args.name_check.run(operator, &mut survey, &args.name, |_, _| false)?;
     let bundle = find_bundle(operator, &survey, &args.app)?;
-
-    // Hosts would otherwise admit a session whose first copy they cannot build.
-    let summary =
-        statite_membrane::check(&Bundle::decode(bundle.clone()).into_diagnostic()?).into_diagnostic()?;
     let new = NewSession {
-        needs: Needs { state_bytes: summary.initial_memory, ..Needs::default() },
+        needs: first_needs(&Bundle::decode(bundle.clone()).into_diagnostic()?)?,
         args: args.args.into(),
         cell: args.cell.map(CellId),
         claims_name: true,
@@ -125,6 +102,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         &text,
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// Hosts would otherwise admit a session whose first copy they cannot build.
+pub fn first_needs(bundle: &Bundle) -> Result<Needs> {
+    let state_bytes = statite_membrane::check(bundle).into_diagnostic()?.initial_memory;
+    Ok(Needs { state_bytes, ..Needs::default() })
 }
 
 /// The open sessions with this name, on the hosts that answered `before`. The `abandoned` ones have been closed since.
@@ -156,7 +139,7 @@ pub fn find_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Resul
     Ok(bundle.bytes().clone())
 }
 
-fn read_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bundle> {
+pub fn read_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bundle> {
     let Ok(hash) = blake3::Hash::from_hex(app) else {
         let bundle = movable_bundle(Path::new(app))?;
         operator.assets = AssetSource::Memory(bundle.loaded_parts());

@@ -1,8 +1,8 @@
 //! `statite session`: start, inspect, move, upgrade, save, restore and end sessions.
 
-mod close;
+pub mod close;
 pub mod condition;
-mod create;
+pub mod create;
 pub mod describe;
 mod disagreement;
 mod doubtful_bases;
@@ -10,7 +10,7 @@ mod forced_close;
 mod later_owners;
 mod many;
 mod open_calls;
-mod outcome;
+pub mod outcome;
 mod restore;
 mod resume;
 mod save;

@@ -498,7 +498,7 @@ impl Gossip {
             | Peer::Shared(_)
             | Peer::Forwarder(_)
             | Peer::Station(_) => self.stamp().is_versioned(),
-            Peer::Operator(_) => false,
+            Peer::Operator(_) | Peer::Api(_) => false,
         };
         if let Peer::Station(station) = peer {
             self.tell_doubt(station, endpoint);

@@ -1,0 +1,30 @@
+//! Each request borrows an operator's client. They are kept, so that the next request finds its connections open.
+
+use miette::{IntoDiagnostic, Result};
+use parking_lot::Mutex;
+use statite_admin::{Operator, OperatorError};
+use statite_cluster::Cluster;
+use statite_net::Credential;
+
+pub struct Operators {
+    pub credential: Credential,
+    /// The others are forked from it.
+    first: Mutex<Operator>,
+    idle: Mutex<Vec<Operator>>,
+}
+
+impl Operators {
+    pub fn new(cluster: &Cluster, credential: Credential) -> Result<Self> {
+        let first = Operator::new(cluster, credential.clone(), None).into_diagnostic()?;
+        Ok(Self { credential, first: first.into(), idle: Mutex::default() })
+    }
+
+    pub fn with_one<T>(&self, work: impl FnOnce(&mut Operator) -> T) -> Result<T, OperatorError> {
+        let idle = self.idle.lock().pop();
+        let mut operator = idle.map_or_else(|| self.first.lock().fork(), Ok)?;
+        operator.reset();
+        let result = work(&mut operator);
+        self.idle.lock().push(operator);
+        Ok(result)
+    }
+}
