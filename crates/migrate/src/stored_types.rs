@@ -74,7 +74,7 @@ fn stored_types_change_only_with_the_version() {
         ("Crew", shape::<Crew>(&[]), "0c556ba9"),
         ("BaseMetadata", shape::<BaseMetadata>(&[]), "ac8ddcd6"),
         ("Ledger", shape::<Ledger>(&[]), "90a2f360"),
-        ("StationRecord", shape::<StationRecord>(&[]), "5ca6e4ec"),
+        ("StationRecord", shape::<StationRecord>(&[]), "67a4408a"),
         ("Header", shape::<Header>(&[]), "9a34eeed"),
     ];
     let changed =

@@ -133,7 +133,7 @@ fn a_later_format_is_refused_and_left_as_it_is() {
     disk.start().unwrap();
     fs::write(disk.only_file(), format::header_of(5, 0)).unwrap();
     assert!(matches!(disk.start(), Err(StationError::OtherFormat(_))));
-    assert_eq!(fs::read(disk.only_file()).unwrap(), format::header_of(4, 0));
+    assert_eq!(fs::read(disk.only_file()).unwrap(), format::header_of(5, 0));
 }
 
 #[test]
