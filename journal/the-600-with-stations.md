@@ -1,0 +1,9 @@
+# The 600 sessions, with stations
+
+[The first run of the 600](fleet-600.md) paused for 51 ms, and most of that was the network between its machines. This entry follows the steps towards a second, with one cell for each machine. Each question was written before its machines were borrowed.
+
+## Step 1: how many sessions does a machine of 8 cores hold?
+
+**Question.** With everything on one borrowed machine, do 4, 6 or 8 sessions pause for under 10 ms at p95? The answer sets how many machines the 600 need. Only those machines can give it, since their disks and hypervisors differ from ours.
+
+**Method.** `scenarios/one-cell.toml` with each count, on three machines, each in a different order. That costs what one machine would for three times as long, and also shows how much machines differ.
