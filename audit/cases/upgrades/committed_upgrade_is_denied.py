@@ -15,8 +15,7 @@ def version(work: str) -> str:
      (func (export "statite_import") (param i32) (local $work i32) {work}))"""
 
 
-@case("O2243", seconds=20, cores=2)
-def all_disks_go_back() -> None:
+def put_back_and_demand_no_denial(is_closed_first: bool) -> None:
     cluster, old = Cluster(3), machine.new_directory("old") / "data"
     session, client = cluster.serve("job", apps.from_text(version("")))
     client.must_be_served()
@@ -31,6 +30,8 @@ def all_disks_go_back() -> None:
     command.send_signal(signal.SIGSTOP)
     wait_for(lambda: any("Upgraded" in cluster.log(host) for host in cluster.hosts), "the upgrade")
     client.must_be_served()
+    if is_closed_first:
+        cluster.operate("session", "close", session)
 
     cluster.kill(*cluster.hosts)
     for host in cluster.hosts:
@@ -42,3 +43,13 @@ def all_disks_go_back() -> None:
     command.wait()
     told = cluster.log("operator")
     demand(json.loads(told[told.index("{") :])["upgraded"] is not False, f"the command denies an upgrade that committed: {told}")
+
+
+@case("O2243", seconds=20, cores=2)
+def all_disks_go_back() -> None:
+    put_back_and_demand_no_denial(is_closed_first=False)
+
+
+@case("O2243", seconds=30, cores=2)
+def all_disks_go_back_after_a_close() -> None:
+    put_back_and_demand_no_denial(is_closed_first=True)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use statite_protocol::wire::{Request, Response, UPGRADE_DISPUTED, UPGRADE_OVERTAKEN};
+use statite_protocol::wire::{Request, Response, UPGRADE_OVERTAKEN, UPGRADES_BARRED};
 use statite_protocol::{HostId, SessionId, Upgrade};
 
 use super::{Call, Operator, OperatorError, Reply};
@@ -101,7 +101,7 @@ impl Operator {
             Ok(Reply::Node(Response::Pending)) => Ok(None),
             Ok(_) => Err(OperatorError::Garbled(source)),
             Err(OperatorError::Refused { reason, .. })
-                if reason == UPGRADE_OVERTAKEN || (is_repeat && reason == UPGRADE_DISPUTED) =>
+                if reason == UPGRADE_OVERTAKEN || (is_repeat && UPGRADES_BARRED.contains(&&*reason)) =>
             {
                 Ok(Some(Upgraded::Unknown))
             }

@@ -13,7 +13,7 @@ use super::rivals::Rivals;
 use crate::context::Context;
 use crate::ledger::EVERY_RECOVERY;
 use crate::member::{Consensus, LocalClients, Member};
-use crate::wire::Resume;
+use crate::wire::{CLOSED_SINCE, DISPUTED, NO_MORE_TURNS, NOT_OWNER, Resume};
 use crate::{
     ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Position, Saving,
     Seq, SessionId, Tenure, Time,
@@ -57,7 +57,6 @@ struct Recorded {
 
 /// Each attempt that fails costs the source its copy. The wait begins again at a handover, so it must be shorter than a stay.
 const MEMORY_RETRY: Duration = Duration::from_secs(5);
-const CLOSED_SINCE: &str = "the session has been closed since these disks were written, and a close is final";
 const HALF_HANDLED: &str = "the event cannot be dropped, because the app has handled a part of it and has steps left. \
      Resume without --drop-event to run those, or upgrade the app to abandon them";
 const AWAITS_MEMORY: &str = "the event cannot be dropped, because it only waits for the hosts' memory. Resume without \
@@ -296,7 +295,7 @@ impl LifeCycle {
             return confirmation.waive(resume);
         }
         if !self.takes_inputs() {
-            return Err("the session is closing, and runs no more turns".into());
+            return Err(NO_MORE_TURNS.into());
         }
         Ok(())
     }
@@ -358,11 +357,9 @@ impl LifeCycle {
     pub fn may_upgrade(&self) -> Result<bool, &'static str> {
         match () {
             () if self.is_closed_since() => Err(CLOSED_SINCE),
-            () if !self.takes_inputs() => Err("the session is closing, and runs no more turns"),
-            () if self.ownership.tenure != Tenure::Current => Err("the session does not own its state"),
-            () if self.confirmation.as_ref().is_some_and(Confirmation::is_disputed) => {
-                Err(crate::wire::UPGRADE_DISPUTED)
-            }
+            () if !self.takes_inputs() => Err(NO_MORE_TURNS),
+            () if self.ownership.tenure != Tenure::Current => Err(NOT_OWNER),
+            () if self.confirmation.as_ref().is_some_and(Confirmation::is_disputed) => Err(DISPUTED),
             () => Ok(self.confirmation.is_none()),
         }
     }
