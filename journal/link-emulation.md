@@ -135,6 +135,19 @@ network's delay and jitter count towards the emulated ones. What remains approxi
 - If the real network is slower one way than the other, one direction is short and the other long by half the difference.
   Round trips are right.
 - A path cannot be quicker than the real network plus the wait. The excess is recorded as lateness.
-- Each relay has its own queue for a link. Ten times a second they tell each other their rates and backlogs. Each then takes
-  what the others leave, or a fair share if that is more, and delays its packets by the longest backlog. When another machine
-  starts to use a link, it can be overfilled for 0.1 s, or for 1.4 s among 216 machines, which [take turns to tell each other](fleet.md#changes-before-the-600); the record adds up all machines' bytes, so this shows as use above 1.
+- Each relay has its own queue for a link. They tell each other their rates and backlogs. Each then takes what the others leave, or a fair share
+  if that is more, and delays its packets by the longest backlog. The record adds up all machines' bytes, so any overfilling shows as use above 1.
+  A fair share is kinder to a light user than one queue would be: it waits as long, but only the machines that overfill their shares lose packets.
+
+### How soon the others hear
+
+With one cell for each machine, every busy link is shared by tens of machines. At first a relay measured for 0.1 s, sent that within the next 0.08, and the receiver used it up to 0.1 later.
+Two machines that began together heard of each other only [in turn](fleet.md#changes-before-the-600), after up to 1.4 s among 216.
+
+| Option | Delay, by calculation | Datagrams a second, for 40 machines on one link | |
+|---|---|---|---|
+| As it was | 0.1 to 0.3 s, or 1.4 | 800 each | |
+| Everything every 20 ms | 20 to 40 ms, or 0.3 s | 4,000 each | They cost the cores whose pause is being measured |
+| Large changes at the next tick of 20 ms, and a large new load to every machine within 0.1 s | 20 to 40 ms, or 0.14 s | 800, and more while a base starts or stops | Chosen |
+
+A large change is 4% of the link, or 3 ms of queue. Rates are still averaged over the last 0.1 s, because a paced base is uneven over less, so a step shows in full only after that. A backlog shows at once.

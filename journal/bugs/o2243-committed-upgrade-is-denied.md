@@ -6,10 +6,8 @@ Found by the check of [clients' records](../clients-records.md). The code was as
 Every host died before the command had its answer, and came back on an old disk. The repeated request was refused because the recovered log had been contradicted, and the command took that as final. The newest disks then returned, and the new version ran.
 
 ## Fix
-If a request that has been sent before is refused for that reason, its outcome is reported as unknown.
-
-## Left alone
-An old log whose session has been closed since refuses with another reason, which still counts as final. That takes a close as well, between two polls of the command, and the session runs nothing more.
+If a request that has been sent before is refused because the log takes no upgrades at all, its outcome is reported as unknown. The first fix covered only a contradicted log.
+An old log whose session has been closed since gave another reason, and the same wrong answer, so all four reasons now count.
 
 ## Test
 `audit/cases/run O2243`.

@@ -43,6 +43,7 @@ pub(crate) struct Link {
     carried: [AtomicU64; 2],
     dropped: [AtomicU64; 2],
     longest_wait: AtomicU64,
+    peak_elsewhere: AtomicU64,
 }
 
 /// What a packet waits for.
@@ -146,11 +147,17 @@ impl Link {
         self.longest_wait.load(Relaxed)
     }
 
+    /// The highest rate that other machines have reported together, since this was last called.
+    pub fn take_peak_elsewhere(&self) -> u64 {
+        self.peak_elsewhere.swap(0, Relaxed)
+    }
+
     /// Sets this machine's share from the rates and backlogs that other machines report.
     ///
     /// This machine may use whatever they leave, and never less than its max-min fair share, so that
     /// a link which one machine has filled can still be shared by the next.
     pub fn share_with(&self, class: Class, others: &mut [(u64, Nanos)]) {
+        self.peak_elsewhere.fetch_max(others.iter().map(|(rate, _)| rate).sum(), Relaxed);
         others.sort_unstable();
         let mut share = self.bytes_per_second;
         for (served, (rate, _)) in others.iter().enumerate() {
@@ -177,6 +184,7 @@ impl Links {
             dropped: Default::default(),
             carried: Default::default(),
             longest_wait: AtomicU64::new(0),
+            peak_elsewhere: AtomicU64::new(0),
         };
         self.0.lock().entry(id).or_insert_with(|| Arc::new(new())).clone()
     }

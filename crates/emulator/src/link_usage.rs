@@ -6,14 +6,13 @@ use crate::lane_bytes::Bytes;
 use crate::link::Link;
 use crate::{LinkId, LinkRecord};
 
-/// A second is recorded if at least 1/`BUSY` of the link's capacity was used.
+/// A second is recorded if this machine used at least 1/`BUSY` of the link's capacity, or if other machines used half.
+/// Many small loads can fill a link.
 const BUSY: u64 = 20;
 
 /// One link's use over time.
 #[derive(Default)]
 pub(crate) struct LinkUsage {
-    /// By class.
-    pub at_last_period: [u64; 2],
     at_last_second: Bytes,
     busiest: (u32, Bytes),
     busy_seconds: BTreeMap<u32, Bytes>,
@@ -28,7 +27,8 @@ impl LinkUsage {
         if bytes.total() > self.busiest.1.total() {
             self.busiest = (second, bytes);
         }
-        if bytes.total() * BUSY >= link.bytes_per_second {
+        let is_busy_elsewhere = link.take_peak_elsewhere() * 2 >= link.bytes_per_second;
+        if bytes.total() * BUSY >= link.bytes_per_second || (is_busy_elsewhere && bytes.total() > 0) {
             self.busy_seconds.insert(second, bytes);
         }
     }

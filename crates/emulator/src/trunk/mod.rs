@@ -4,7 +4,7 @@
 //! queue, with the time at which it is due. The receiver's relay only waits for that time.
 //!
 //! A link's queue cannot be shared across machines packet by packet. Instead each relay tells a link's
-//! other users ten times a second how much of it it uses and how long its queue is. They shrink
+//! other users how much of it it uses and how long its queue is, ten times a second and at any large change. They shrink
 //! their own share to match and make their packets wait as long as the longest queue. So a link is
 //! shared fairly in a steady state, but can be overfilled for a moment when another machine joins in.
 
@@ -20,10 +20,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use self::beacon::Beacons;
-pub(crate) use self::beacon::{Beacon, Load, PERIOD};
+pub(crate) use self::beacon::{Beacon, Load, OwnLoad, PERIOD, TICKS};
 use self::offset::Offset;
 use self::pacer::TrunkPacer;
 use self::wire::{HEADER_ROOM, Header, ITEM_ROOM, Item};
@@ -99,6 +99,10 @@ impl Trunks {
         let mut is_ground = vec![true; fleet.machines.len()];
         fleet.host_machines.iter().for_each(|&machine| is_ground[machine] = false);
         terminals.iter().filter(|it| it.site.is_some()).for_each(|it| is_ground[it.machine] = true);
+        // Where every machine holds its own hosts, none watches for another's outage.
+        if fleet.host_machines.iter().all(|&machine| machine == fleet.this) && is_ground[fleet.this] {
+            is_ground.fill(false);
+        }
         let beacons = Mutex::new(Beacons::new(fleet.this, is_ground));
         Ok(Self { seed, muted, senders: [sender()?, sender()?], trunks, pacers, fleet, beacons })
     }
@@ -146,13 +150,15 @@ impl Trunks {
         }
     }
 
-    pub fn due_beacons(&self, loaded: &FxHashSet<LinkId>, now: Nanos) -> BTreeSet<Beacon> {
-        self.beacons.lock().due_beacons(loaded, now)
+    pub fn due_beacons(&self, ours: &[OwnLoad], now: Nanos) -> BTreeSet<Beacon> {
+        self.beacons.lock().due_beacons(ours, now)
     }
 
-    pub fn send_beacon(&self, Beacon { machine, lane, .. }: Beacon, loads: &[Load], clock: &Clock) {
+    pub fn send_beacon(&self, Beacon { machine, lane }: Beacon, ours: &[OwnLoad], clock: &Clock) {
         let (mut outbound, lane) = (self.trunks[machine][lane].outbound.lock(), Lane::ALL[lane]);
-        for &Load { link, class, bytes_per_second, backlog } in loads.iter().filter(|_| lane == Lane::Bulk) {
+        for &(Load { link, class, bytes_per_second, backlog }, _) in
+            ours.iter().filter(|_| lane == Lane::Bulk)
+        {
             self.make_room(machine, lane, &mut outbound, 0, clock);
             wire::append(&mut outbound.items, &Item::Load { link, class, bytes_per_second, backlog });
         }
