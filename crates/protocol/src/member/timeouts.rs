@@ -15,6 +15,8 @@ use crate::{Crew, MemberId, Time};
 const MOST_FOR_ONE_HOST: Duration = Duration::from_millis(150);
 /// A new leader asks for that margin for this many ticks, so that hasty elections cannot follow each other.
 const MEASURING_TICKS: u32 = 40;
+/// A fence's timeout stands in for measurements for this many ticks, in which neighbours answer and report.
+const INHERITED_TICKS: u32 = 4;
 const GAPS_FADE_IN: Duration = Duration::from_secs(1);
 const ROUND_TRIPS_FADE_IN: Duration = Duration::from_secs(10);
 const STALLS_FADE_IN: Duration = Duration::from_secs(30);
@@ -96,6 +98,8 @@ struct Sent {
 #[derive(Default)]
 pub(super) struct Timeouts {
     ticks: u32,
+    /// What came with the fence that began the term.
+    inherited: Option<Timeout>,
     /// The margin that round trips call for. `None` until one has been measured, and while no other voter could serve soon.
     for_crew: Option<Duration>,
     /// The margin that this host calls for.
@@ -111,6 +115,18 @@ pub(super) struct Timeouts {
 }
 
 impl Timeouts {
+    /// A promise is never shortened, so one message with the default would slow an election for all its length.
+    pub fn after_fence(timeout: Timeout) -> Self {
+        Self { inherited: Some(timeout), ..Self::default() }
+    }
+
+    /// For a successor that is `round_trip` away. Its first lease runs from its last report, and must last until the
+    /// answer to its first message.
+    pub fn for_fence(&self, round_trip: Duration) -> Timeout {
+        let fitted = |for_crew: Duration| for_crew.max(self.for_host).max(MOST_FOR_ONE_HOST) + 2 * round_trip;
+        Timeout::of(self.for_crew.map_or(DEFAULT_TIMEOUT, fitted).min(DEFAULT_TIMEOUT))
+    }
+
     /// No follower is asked for more.
     pub fn limit(&self) -> Timeout {
         Timeout::of(self.needed.max(DEFAULT_TIMEOUT))
@@ -142,7 +158,7 @@ impl Timeouts {
         let (gap, unanswered) = (self.waited(ctx, self.sent[place].at), self.waited(ctx, timed));
         let sent = &mut self.sent[place];
         (sent.at, sent.longest_gap) = (ctx.now, sent.longest_gap.max(gap));
-        let Some(for_crew) = self.for_crew else { return limit };
+        let Some(for_crew) = self.for_crew else { return self.inherited.unwrap_or(limit) };
         let for_gaps = 2 * sent.usual_gap.max(sent.longest_gap);
         sent.timeout = Timeout::of(for_crew.max(self.for_host) + for_gaps).min(limit);
         // Its messages would keep the others from standing, though it can commit nothing.
@@ -170,6 +186,7 @@ impl Timeouts {
     pub fn on_tick(&mut self, ctx: &mut Context, crew: &Crew, is_starting: bool) -> bool {
         let (now, host) = (ctx.now, &mut ctx.host.unsteadiness);
         self.ticks = self.ticks.saturating_add(1);
+        self.inherited.take_if(|_| self.ticks > INHERITED_TICKS);
         self.sent.retain(|it| crew.contains(it.to));
         let (round_trip, is_new) = (self.round_trips.get(now), self.ticks <= MEASURING_TICKS);
         if round_trip > host.round_trip(now) {

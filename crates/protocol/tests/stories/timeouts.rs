@@ -42,6 +42,21 @@ fn no_input_waits_90_ms_longer_than_usual_when_a_source_dies() {
 }
 
 #[test]
+fn no_input_waits_250_ms_when_a_source_dies_just_after_it_took_over() {
+    for milliseconds in [0, 3, 6, 12, 20, 30, 45, 70, 110, 200, 400] {
+        let mut stage = steady();
+        stage.wanted_source = Some(1);
+        stage.run_until("host 1 leads", |stage| stage.source() == Some(1));
+        stage.wanted_source = None;
+        stage.run(milliseconds);
+        stage.kill(1);
+        stage.run(600);
+        stage.expect_service();
+        assert!(stage.worst_wait < 250, "{} ms, if it dies after {milliseconds} ms", stage.worst_wait);
+    }
+}
+
+#[test]
 fn a_voter_with_more_log_than_the_standby_does_not_wait_for_its_turn_to_stand() {
     let mut stage = steady();
     stage.intercept(|from, to, _| if (from, to) == (0, 1) { Fate::Lose } else { Fate::Deliver });

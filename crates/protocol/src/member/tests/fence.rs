@@ -6,7 +6,7 @@ use crate::wire::Fence;
 use crate::{Crew, Index, Position, Term};
 
 fn cast(group: &mut Group) -> Option<Fence> {
-    group.on(0, |it, ctx| it.cast_fence(ctx, member(1), ctx.now))
+    group.on(0, |it, ctx| it.cast_fence(ctx, member(1), ctx.now, Default::default()))
 }
 
 /// Host 0 has synced entries of these sizes, and nobody else has them.
