@@ -3,7 +3,7 @@
 Trigger: the close comes while the app cannot run for the moment. This app makes a call in its last turn.
 """
 
-from harness import Cluster, case, demand, expected_to_fail, need, orders, wait_for
+from harness import Cluster, case, demand, need, orders, wait_for
 from harness.orders import Orders, order
 
 
@@ -31,7 +31,6 @@ def close_after_a_power_cut(waits_for_service: bool) -> None:
 
 
 @case("O2420", seconds=15)
-@expected_to_fail("had no last turn")
 def during_a_recovery() -> None:
     close_after_a_power_cut(waits_for_service=False)
 
@@ -42,7 +41,6 @@ def control() -> None:
 
 
 @case("O2420", seconds=10)
-@expected_to_fail("nobody is told")
 def while_suspended() -> None:
     """It may have no last turn then, but the operator must learn of that."""
     cluster, server, session = serve()

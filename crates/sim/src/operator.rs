@@ -185,9 +185,11 @@ impl World {
         if let Some((_, force)) = session.closes.filter(|&(from, _)| now >= from && !status.is_closed()) {
             (session.oracle.requests.closed, session.oracle.requests.forced) = (true, force);
             session.first_close_at.get_or_insert(now);
-            // No session here is saved and no effect is rejected, so a close keeps only an app or a call that has failed.
-            let has_failed_call = status.untold.as_ref().is_some_and(|it| it.failed_calls > 0);
-            if status.state == Some(State::Unsaved) && (session.suspended_at.is_some() || has_failed_call) {
+            // No session here is saved and no effect is rejected, so a close keeps only an app, a call or a last turn
+            // that has failed.
+            let has_failed =
+                status.untold.as_ref().is_some_and(|it| it.failed_calls > 0 || it.has_missed_last_turn);
+            if status.state == Some(State::Unsaved) && (session.suspended_at.is_some() || has_failed) {
                 self.operate(*source, Request::LogSaving { session: id, saving: Saving::Unwanted })?;
             }
             self.operate(*source, Request::Close { session: id, force })?;

@@ -31,18 +31,20 @@ impl Ledger {
 
     /// The app's time to finish its calls, if it is now to be told of the close.
     pub(crate) fn last_turn_due(&self) -> Option<Duration> {
-        self.closing_time.filter(|_| self.finishing.is_some() && !self.has_had_last_turn())
+        self.closing_time.filter(|_| self.finishing.is_some() && self.owes_last_turn())
     }
 
     pub(crate) fn has_had_last_turn(&self) -> bool {
         self.finishing.is_some_and(|it| it.last_turn_until.is_some())
     }
 
+    pub(crate) fn owes_last_turn(&self) -> bool {
+        self.closing_time.is_some() && !self.has_had_last_turn()
+    }
+
     /// Whether a close would keep an answer, a result or its last turn from the app.
     pub(crate) fn app_awaits_more(&self) -> bool {
-        self.unanswered_effects() > 0
-            || self.calls.are_under_way()
-            || (self.closing_time.is_some() && !self.has_had_last_turn())
+        self.unanswered_effects() > 0 || self.calls.are_under_way() || self.owes_last_turn()
     }
 
     pub(crate) fn takes_inputs(&self) -> bool {
@@ -82,13 +84,16 @@ impl Ledger {
         let rejected = failed.into_iter().chain(rejected);
         let has_app_failed = self.finishing.is_some() && self.suspension.is_some();
         let failed_calls = self.calls.untold().filter(|(.., it)| it.may_have_failed()).count() as u64;
-        (first <= last || has_app_failed || failed_calls > 0).then(|| Untold {
+        // After a close for a save, the app lives on in the restored session.
+        let has_missed_last_turn = self.owes_last_turn() && !self.closes_with_save;
+        (first <= last || has_app_failed || failed_calls > 0 || has_missed_last_turn).then(|| Untold {
             first,
             last,
             rejected: rejected.clone().count() as u64,
             first_rejected: rejected.take(REJECTIONS_NAMED).collect(),
             has_app_failed,
             failed_calls,
+            has_missed_last_turn,
         })
     }
 }

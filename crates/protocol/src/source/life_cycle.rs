@@ -239,9 +239,10 @@ impl LifeCycle {
         if asked == Closure::Closed || !self.is_finishing() {
             return self.close(asked);
         }
-        // A power cut must not cost the app its answers.
-        let is_recovering =
-            self.finish == Finish::Logged && self.confirmation.as_ref().is_some_and(|it| !it.is_disputed());
+        // A power cut must not cost the app its answers, or its last turn.
+        let is_recovering = self.confirmation.as_ref().is_some_and(|it| !it.is_disputed())
+            && (self.finish == Finish::Logged
+                || member.copy().is_some_and(|it| it.newest_ledger().owes_last_turn()));
         let can_run = (self.is_open_for_turns() || is_recovering) && !member.is_paused;
         if !can_run || self.saving == Saving::Awaited || self.finish.poll(ctx, member, app, &mut self.notes) {
             self.close(Closure::Closing);

@@ -111,7 +111,7 @@ pub struct StuckCall {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Untold {
     pub first: Seq,
-    /// Before `first` if there are none, and only the app or its calls have failed.
+    /// Before `first` if there are none, and only the app, its calls or its last turn have failed.
     pub last: Seq,
     /// How many were rejected, and the first few of those, each with its status.
     pub rejected: u64,
@@ -120,11 +120,13 @@ pub struct Untold {
     pub has_app_failed: bool,
     /// How many calls to named services were rejected, were not sent, or have an unknown outcome.
     pub failed_calls: u64,
+    /// The app has asked for a last turn, and could not run when the close came.
+    pub has_missed_last_turn: bool,
 }
 
 impl Untold {
-    /// Whether deleting the session would hide that an effect, or the app's handling of its answer, has failed.
+    /// Whether deleting the session would hide that an effect, or the app's handling of its answer or of the close, has failed.
     pub fn has_failure(&self) -> bool {
-        self.rejected > 0 || self.failed_calls > 0 || self.has_app_failed
+        self.rejected > 0 || self.failed_calls > 0 || self.has_app_failed || self.has_missed_last_turn
     }
 }

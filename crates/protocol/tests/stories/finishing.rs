@@ -81,8 +81,15 @@ fn expect_to_be_kept(stage: &mut Stage, first_rejected: &[(Seq, u16)], has_app_f
     stage.cut_power();
     stage.run(15_000);
     let (rejected, first_rejected) = (first_rejected.len() as u64, first_rejected.to_vec());
-    let told =
-        Untold { first: Seq(1), last: Seq(2), rejected, first_rejected, has_app_failed, failed_calls: 0 };
+    let told = Untold {
+        first: Seq(1),
+        last: Seq(2),
+        rejected,
+        first_rejected,
+        has_app_failed,
+        failed_calls: 0,
+        has_missed_last_turn: false,
+    };
     assert_eq!((stage.state(), untold(stage)), (Some(State::Unsaved), Some(told)));
     log_saving(stage, Saving::Unwanted);
     stage.run_until("it is deleted", |stage| stage.is_deleted());

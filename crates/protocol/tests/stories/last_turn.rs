@@ -57,6 +57,36 @@ fn the_app_is_told_once_whatever_fault_meets_the_close() {
     }
 }
 
+/// O2420.
+#[test]
+fn a_close_that_comes_during_a_recovery_waits_to_give_the_last_turn() {
+    let mut stage = wanting_a_last_turn();
+    stage.kill_station(1);
+    stage.cut_power();
+    stage.run(3000);
+    stage.close(false);
+    stage.run(10_000);
+    assert_eq!(last_turns(&mut stage), 0);
+    stage.start_station(1);
+    stage.run(4000);
+    assert_eq!(last_turns(&mut stage), 1);
+}
+
+/// O2420.
+#[test]
+fn a_close_keeps_a_session_whose_app_cannot_have_its_last_turn() {
+    let mut stage = wanting_a_last_turn();
+    let pid = stage.join(2);
+    stage.send_many(pid, "trap", 3);
+    stage.await_state(|state| matches!(state, State::Suspended { .. }));
+    stage.close(false);
+    stage.await_state(|state| *state == State::Unsaved);
+    let source = stage.source().unwrap();
+    assert!(stage.status(source).unwrap().untold.is_some_and(|it| it.has_missed_last_turn));
+    log_saving(&mut stage, Saving::Unwanted);
+    stage.run_until("it is deleted", |stage| stage.is_deleted());
+}
+
 /// Its app lives on in the restored session.
 #[test]
 fn a_close_for_a_save_has_no_last_turn() {
@@ -64,5 +94,6 @@ fn a_close_for_a_save_has_no_last_turn() {
     log_saving(&mut stage, Saving::Awaited);
     stage.close(false);
     stage.await_state(|state| *state == State::Unsaved);
-    assert_eq!(last_turns(&mut stage), 0);
+    let source = stage.source().unwrap();
+    assert_eq!((last_turns(&mut stage), stage.status(source).unwrap().untold), (0, None));
 }

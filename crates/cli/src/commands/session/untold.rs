@@ -7,12 +7,13 @@ use crate::output::count;
 
 pub fn describe(untold: &Untold) -> String {
     let calls = count(untold.failed_calls, "call");
-    let calls = format!("its app has not been told of {calls} that failed, or may have");
-    match untold.failed_calls {
-        0 => describe_effects(untold),
-        _ if untold.first > untold.last && !untold.has_app_failed => calls,
-        _ => format!("{}, and {calls}", describe_effects(untold)),
-    }
+    let parts = [
+        (untold.first <= untold.last || untold.has_app_failed).then(|| describe_effects(untold)),
+        (untold.failed_calls > 0)
+            .then(|| format!("its app has not been told of {calls} that failed, or may have")),
+        untold.has_missed_last_turn.then(|| "its app has not had its last turn".into()),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join(", and ")
 }
 
 fn describe_effects(untold: &Untold) -> String {
@@ -42,6 +43,6 @@ pub fn json(untold: &Untold) -> Value {
     json!({
         "first": untold.first, "last": untold.last, "rejected": untold.rejected,
         "first_rejected": Vec::from_iter(named), "app_failed": untold.has_app_failed,
-        "failed_calls": untold.failed_calls,
+        "failed_calls": untold.failed_calls, "missed_last_turn": untold.has_missed_last_turn,
     })
 }
