@@ -8,7 +8,7 @@ use quinn_proto::{Connection, Side};
 use rustls::RootCertStore;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{self, cipher_suite};
+use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::CertifiedKey;
@@ -143,9 +143,10 @@ fn roots(authorities: &[Authority]) -> Result<Arc<RootCertStore>, Error> {
     Ok(Arc::new(roots))
 }
 
-/// The one suite that every QUIC implementation has, which is also the cheapest per packet.
+/// The one suite that every QUIC implementation has, which is also the cheapest per packet. The provider's first choice
+/// of key exchange is P-384, which would keep the live thread busy for milliseconds at each handshake.
 #[allow(deprecated, reason = "`ring` has no post-quantum key exchange, but needs only a C compiler")]
 fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, kx_groups: vec![kx_group::X25519], ..ring::default_provider() })
 }
