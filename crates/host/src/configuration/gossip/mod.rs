@@ -58,6 +58,9 @@ pub(crate) struct Gossip {
     needs_contact: bool,
     /// How many are in the book.
     hosts: usize,
+    /// These two take a pass over the book to find.
+    cells: u16,
+    neighbours: Vec<ProcessId>,
     search: Search,
     /// Offers that came while this host was out of touch, from peers that have not shown who they are.
     unproven_offers: BTreeMap<Peer, Vec<Signed>>,
@@ -110,6 +113,8 @@ impl Gossip {
             search: Search::new(now),
             unproven_offers: BTreeMap::new(),
             hosts: cluster.file.book.host_ids().len(),
+            cells: cluster.file.book.cells(),
+            neighbours: neighbours.clone().unwrap_or_default(),
             needs_contact: needs_contact(&cluster, own),
             credential_problem: configurator.own_credential_problem(),
             reported_retired: Some(cluster.file.authority.clone())
@@ -157,7 +162,7 @@ impl Gossip {
     }
 
     pub fn has_own_cell(&self) -> bool {
-        self.own.cell.0 < self.cluster.file.book.cells()
+        self.own.cell.0 < self.cells
     }
 
     pub fn admits_hosts(&self) -> bool {
@@ -353,6 +358,8 @@ impl Gossip {
         }
         self.cluster = self.cluster.newest();
         self.hosts = self.cluster.file.book.host_ids().len();
+        self.cells = self.cluster.file.book.cells();
+        self.neighbours = neighbours(&self.cluster.file, self.own);
         self.needs_contact = needs_contact(&self.cluster, self.own);
         self.credential_problem = self.configurator.own_credential_problem();
         self.offered.clear();
@@ -398,7 +405,7 @@ impl Gossip {
         }
         if self.reminder_at().is_some_and(|at| at <= now) {
             self.remind_neighbours_at = now + REMIND_NEIGHBOURS_EVERY;
-            for neighbour in neighbours(&self.cluster.file, self.own) {
+            for &neighbour in &self.neighbours {
                 let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
             }
         }
@@ -438,7 +445,7 @@ impl Gossip {
             if self.stamp().is_versioned() && is_due {
                 self.call_neighbours_at = now + CALL_NEIGHBOURS_EVERY;
                 self.contact.renew_challenge(now);
-                for neighbour in neighbours(&self.cluster.file, self.own) {
+                for &neighbour in &self.neighbours {
                     let _ = endpoint.send_datagram(endpoint.peer_for(neighbour), &[]);
                     endpoint.check_address(neighbour);
                     challenge(&self.contact, endpoint.peer_for(neighbour), endpoint);
