@@ -48,8 +48,10 @@ impl Operator {
         }
         let name = self.cluster.sky.stable_name(site);
         let near = self.cluster.sky.hosts_near(site, self.cluster.sky_time(Instant::now()));
-        let processes: Vec<_> = near.iter().flat_map(|host| host.processes(count)).collect();
+        let (silent, processes): (Vec<_>, Vec<_>) =
+            near.iter().flat_map(|host| host.processes(count)).partition(|it| self.passed_over.contains(it));
         let (mut cells, mut counted) = (vec![Occupancy::default(); count.into()], BTreeSet::new());
+        silent.iter().for_each(|it| cells[usize::from(it.cell.0)].unavailable += 1);
         for (process, status) in processes.iter().zip(self.status_of(&processes)) {
             let cell = &mut cells[usize::from(process.cell.0)];
             cell.unavailable += usize::from(!status.as_ref().is_ok_and(|status| !status.draining));

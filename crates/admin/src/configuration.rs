@@ -6,7 +6,7 @@ use std::time::Duration;
 use statite_cluster::{
     Cluster, ClusterFile, Configuration, Heard, LayoutOrigin, Quorum, Signed, Stamp, TooFew,
 };
-use statite_net::{CellId, Certificate, HostAddress, ProcessId, StationId};
+use statite_net::{CellId, Certificate, Endpoint, HostAddress, ProcessId, StationId};
 
 use super::{
     Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, StationInfo, Survey, done,
@@ -243,7 +243,7 @@ impl Operator {
     pub fn survey_under(&mut self, other: &Cluster) -> Survey {
         let (own, book) = (self.cluster.clone(), &other.file.book);
         self.net.set_cluster(book.clone(), own.file.trust());
-        self.endpoint.flush();
+        self.endpoints.iter_mut().for_each(Endpoint::flush);
         let survey = self.survey_of(&book.processes());
         self.use_cluster(own);
         survey
@@ -336,7 +336,7 @@ impl Operator {
         let entry = |(host, live)| HostAddress { host, cell: CellId::FIRST, live, bulk: live };
         book.hosts.extend(cluster.configuration.quorum().removed().into_iter().map(entry));
         self.net.set_cluster(book, cluster.file.trust());
-        self.endpoint.flush();
+        self.endpoints.iter_mut().for_each(Endpoint::flush);
         self.cluster = cluster;
     }
 }

@@ -9,10 +9,12 @@ use statite_protocol::{
 };
 use statite_sky::{BusyShares, CellId};
 
-use super::{Call, Operator, OperatorError, Reply, done};
+use super::{Call, Operator, OperatorError, Reply, Survey, done};
 
 /// Long enough for a busy crew to elect a source and sync one entry.
 const STARTING_TIME: Duration = Duration::from_secs(30);
+/// Founders that are not busy have done that within this time. Other hosts, some of them dead, are asked only after it.
+const USUAL_STARTING_TIME: Duration = Duration::from_secs(2);
 /// How many crews are tried before the last one's failure is reported. Each failure rules out one
 /// host, and over a crowded sea dozens of the nearest may be full.
 const MAX_CREWS: usize = 48;
@@ -65,13 +67,25 @@ impl NewSession {
 }
 
 impl Operator {
+    /// From now on the hosts that have not answered `survey` are chosen as founders only if there is no crew without them.
+    /// Each would take as long to fail as a dead host is dialled.
+    pub fn pass_over_silent_hosts(&mut self, survey: &Survey) {
+        let silent = survey.hosts.iter().filter(|(_, it)| matches!(it, Err(OperatorError::Unreachable(_))));
+        self.passed_over = silent.map(|&(process, _)| process).collect();
+    }
+
     /// Founds a session on three hosts that the sky suggests, passing over any that fail or decline.
     /// Its cell becomes the current one. It is on two disks when this succeeds.
     pub fn create(&mut self, new: &NewSession) -> Result<SessionSpec, OperatorError> {
         let spec = self.begin_creating(new)?;
         let (session, founders) = (spec.id(), spec.founders.map(|it| it.host().in_cell(self.cell)));
+        let began = Instant::now();
         let has_committed = |operator: &mut Self| {
-            let (_, source) = operator.source_of(session).ok()?;
+            let source = match began.elapsed() < USUAL_STARTING_TIME {
+                true => operator.source_among(&founders, session),
+                false => operator.source_of(session).ok(),
+            };
+            let (_, source) = source?;
             (source.committed > Index(0) && source.is_noted && source.state != Some(State::ClosedSince))
                 .then_some(())
         };
@@ -118,8 +132,11 @@ impl Operator {
         let site = site.ok_or_else(|| OperatorError::NoCrew(new.site.0.to_string()))?;
         let (mut avoid, mut error) = (Vec::new(), OperatorError::NoCrew(site.to_string()));
         let mut busy = BusyShares::default();
+        let silent =
+            Vec::from_iter(self.passed_over.iter().filter(|it| it.cell == self.cell).map(|it| it.host));
         for _ in 0..MAX_CREWS {
-            let Some(hosts) = self.capable_crew(new, &avoid, &mut busy) else { break };
+            let crew = self.capable_crew(new, &[&avoid[..], &silent].concat(), &mut busy);
+            let Some(hosts) = crew.or_else(|| self.capable_crew(new, &avoid, &mut busy)) else { break };
             let mut made = Vec::new();
             let reserved = self.reserve(new, hosts, &mut made).map(|founders| new.spec(site, founders));
             match reserved.and_then(|mut spec| prepare(self, &mut spec).map(|()| spec)) {

@@ -1,26 +1,43 @@
 //! One call to many hosts at once.
+//!
+//! A dead host is dialled for a second and a half, so a survey of a large sky is quick only if all dials begin together.
+//! A handshake costs the caller a third of a millisecond. So hosts are shared among several sockets, each of which gets a
+//! thread while it has many calls to make.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use statite_net::{Endpoint, Event, ProcessId};
+use statite_cluster::Cluster;
+use statite_net::{Endpoint, Event, ProcessId, wait_any};
 
 use statite_protocol::wire::{self, Response};
 
 use super::{Call, Callee, LANE, Operator, OperatorError, Reply};
 
-/// Enough to ask 1,600 hosts in a few seconds without a storm of handshakes.
+/// Calls to hosts that are connected, on all sockets together. Large ones share the operator's link.
 const MAX_OUTSTANDING: usize = 128;
+/// With more handshakes at once on one socket, the caller is so slow to read their answers that it dials those hosts again.
+const MAX_DIALLING: usize = 32;
+/// A host that has not answered by then is far away or dead, and no longer counts towards that.
+const DIALLING_FOR: Duration = Duration::from_millis(50);
+const PROCESSES_PER_SOCKET: usize = 128;
+const MAX_SOCKETS: usize = 8;
 /// A call that moves this many frames within its time gets that time again. Resending a short call to a silent host
 /// takes fewer.
 const LEAST_PROGRESS: u64 = 64;
+
+pub(super) fn sockets_for(cluster: &Cluster) -> usize {
+    cluster.file.book.processes().len().div_ceil(PROCESSES_PER_SOCKET).clamp(1, MAX_SOCKETS)
+}
 
 type Answer = Result<Reply, OperatorError>;
 
 struct Outstanding {
     /// Where the answer goes.
     at: usize,
+    sent: Instant,
     deadline: Instant,
     /// How many frames its connection had carried when the deadline was set.
     frames: u64,
@@ -46,87 +63,183 @@ impl Operator {
     }
 
     fn exchange(&mut self, calls: &[(ProcessId, Bytes)]) -> Vec<Answer> {
-        self.exchange_until(calls, |_, _| false)
+        let mut sockets = self.share_out(calls);
+        thread::scope(|scope| {
+            for socket in sockets.iter_mut().filter(|it| it.waiting.len() > MAX_DIALLING) {
+                scope.spawn(|| socket.make_all_calls());
+            }
+        });
+        finish(sockets, |_, _| false)
     }
 
     /// `is_enough` is shown each answer. Once it says so, the hosts that have not answered count as unreachable.
     pub(super) fn exchange_until(
         &mut self,
         calls: &[(ProcessId, Bytes)],
-        mut is_enough: impl FnMut(ProcessId, &Answer) -> bool,
+        is_enough: impl FnMut(ProcessId, &Answer) -> bool,
     ) -> Vec<Answer> {
-        let hosts = calls.iter().map(|(host, _)| *host);
-        let mut answers: Vec<Answer> =
-            hosts.clone().map(|host| Err(OperatorError::Unreachable(host))).collect();
-        let mut waiting = hosts.enumerate().peekable();
-        let mut outstanding = BTreeMap::<ProcessId, Outstanding>::new();
-        let (mut events, mut has_enough) = (Vec::new(), false);
+        finish(self.share_out(calls), is_enough)
+    }
 
-        // Whatever happened since the last call must not be taken for an answer to this one.
-        self.endpoint.receive(&mut events);
-        self.endpoint.flush();
-        self.endpoint.receive(&mut events);
-        events.clear();
+    /// A host always gets the same socket, so that its connection is used again.
+    fn share_out<'a>(&'a mut self, calls: &'a [(ProcessId, Bytes)]) -> Vec<Socket<'a>> {
+        let (count, timeout, latest) = (self.endpoints.len(), self.timeout, self.deadline());
+        let socket = |(number, endpoint): (usize, &'a mut Endpoint)| {
+            // Whatever happened since the last call must not be taken for an answer to this one.
+            endpoint.receive(&mut Vec::new());
+            endpoint.flush();
+            endpoint.receive(&mut Vec::new());
+            Socket {
+                endpoint,
+                calls,
+                waiting: (0..calls.len())
+                    .filter(|&at| calls[at].0.host.0 as usize % count == number)
+                    .collect(),
+                outstanding: BTreeMap::new(),
+                answers: Vec::new(),
+                most_connected: MAX_OUTSTANDING / count,
+                timeout,
+                latest,
+            }
+        };
+        self.endpoints.iter_mut().enumerate().map(socket).collect()
+    }
+}
 
-        loop {
-            while !has_enough
-                && outstanding.len() < MAX_OUTSTANDING
-                && let Some((at, host)) = waiting.next_if(|(_, host)| !outstanding.contains_key(host))
-            {
-                let peer = self.endpoint.peer_for(host);
-                let may_repeat = self.endpoint.is_connected(peer);
-                let (deadline, frames) = (self.call_deadline(), self.frames(host));
-                match self.endpoint.send(peer, LANE, calls[at].1.clone()) {
-                    Ok(()) => {
-                        outstanding.insert(host, Outstanding { at, deadline, frames, may_repeat });
-                    }
-                    Err(cause) => answers[at] = Err(OperatorError::Unsendable { host, cause }),
-                }
-            }
-            self.endpoint.flush();
-            let Some(deadline) = outstanding.values().map(|call| call.deadline).min() else { return answers };
-            self.endpoint.wait(Some(deadline));
-            self.endpoint.receive(&mut events);
-            for event in events.drain(..) {
-                let Some((host, answer)) = answer_in(event, &self.endpoint) else { continue };
-                let Some(mut pending) = outstanding.remove(&host) else { continue };
-                if matches!(answer, Err(OperatorError::Rejected { .. })) {
-                    // The call is still queued. A later connection would carry it, and its reply would pass for the next.
-                    self.endpoint.disconnect(self.endpoint.peer_for(host));
-                }
-                let lost = matches!(answer, Err(OperatorError::Unreachable(_)));
-                if lost && std::mem::take(&mut pending.may_repeat) && self.repeat(host, &calls[pending.at].1)
-                {
-                    outstanding.insert(host, pending);
-                } else {
-                    has_enough |= is_enough(host, &answer);
-                    answers[pending.at] = answer;
-                }
-            }
-            let now = Instant::now();
-            for (&host, call) in outstanding.iter_mut().filter(|(_, call)| call.deadline <= now) {
-                if self.frames(host) >= call.frames + LEAST_PROGRESS {
-                    (call.deadline, call.frames) = (self.call_deadline(), self.frames(host));
-                }
-            }
-            for (host, _) in outstanding.extract_if(.., |_, call| has_enough || call.deadline <= now) {
-                // Otherwise a late reply would be mistaken for the reply to the next call.
-                self.endpoint.disconnect(self.endpoint.peer_for(host));
-            }
+/// Runs all the sockets on this thread. One that has its answers goes on acknowledging them, or hosts would repeat them.
+fn finish(mut sockets: Vec<Socket>, mut is_enough: impl FnMut(ProcessId, &Answer) -> bool) -> Vec<Answer> {
+    let calls = sockets[0].calls;
+    let mut answers = Vec::from_iter(calls.iter().map(|&(host, _)| Err(OperatorError::Unreachable(host))));
+    let mut has_enough = false;
+    loop {
+        let due = sockets.iter_mut().filter_map(Socket::make_calls).min();
+        if due.is_some() {
+            wait_any(&mut Vec::from_iter(sockets.iter_mut().map(|it| &mut *it.endpoint)), due);
+            sockets.iter_mut().for_each(Socket::receive);
+        }
+        for (at, answer) in sockets.iter_mut().flat_map(|it| it.answers.drain(..)) {
+            has_enough |= is_enough(calls[at].0, &answer);
+            answers[at] = answer;
+        }
+        if due.is_none() {
+            return answers;
+        }
+        if has_enough {
+            sockets.iter_mut().for_each(|it| it.give_up(|_| true));
+            sockets.iter_mut().for_each(|it| it.waiting.clear());
+        }
+    }
+}
+
+/// One socket's part of an exchange. Calls are known by their places in `calls`.
+struct Socket<'a> {
+    endpoint: &'a mut Endpoint,
+    calls: &'a [(ProcessId, Bytes)],
+    waiting: Vec<usize>,
+    outstanding: BTreeMap<ProcessId, Outstanding>,
+    answers: Vec<(usize, Answer)>,
+    most_connected: usize,
+    timeout: Duration,
+    /// No call lasts beyond this.
+    latest: Option<Instant>,
+}
+
+impl Socket<'_> {
+    fn make_all_calls(&mut self) {
+        while let Some(due) = self.make_calls().filter(|_| !self.waiting.is_empty()) {
+            self.endpoint.wait(Some(due));
+            self.receive();
         }
     }
 
-    fn call_deadline(&self) -> Instant {
+    /// Makes the calls for which there is room. Returns when to call it again, unless all have ended.
+    fn make_calls(&mut self) -> Option<Instant> {
+        let now = Instant::now();
+        let (connected, dialled): (Vec<_>, Vec<_>) =
+            self.outstanding.iter().partition(|(host, _)| self.is_connected(**host));
+        let mut dialling = dialled.iter().filter(|(_, call)| now < call.sent + DIALLING_FOR).count();
+        let mut connected = connected.len();
+        for at in std::mem::take(&mut self.waiting) {
+            let host = self.calls[at].0;
+            if dialling >= MAX_DIALLING
+                || connected >= self.most_connected
+                || self.outstanding.contains_key(&host)
+            {
+                self.waiting.push(at);
+                continue;
+            }
+            let (may_repeat, deadline, frames) =
+                (self.is_connected(host), self.deadline(), self.frames(host));
+            match self.send(at) {
+                Ok(()) => {
+                    *if may_repeat { &mut connected } else { &mut dialling } += 1;
+                    self.outstanding
+                        .insert(host, Outstanding { at, sent: now, deadline, frames, may_repeat });
+                }
+                Err(cause) => self.answers.push((at, Err(OperatorError::Unsendable { host, cause }))),
+            }
+        }
+        self.endpoint.flush();
+        let room_at = (!self.waiting.is_empty()).then_some(now + DIALLING_FOR);
+        self.outstanding.values().map(|call| call.deadline).chain(room_at).min()
+    }
+
+    fn receive(&mut self) {
+        let mut events = Vec::new();
+        self.endpoint.receive(&mut events);
+        for event in events {
+            let Some((host, answer)) = answer_in(event, self.endpoint) else { continue };
+            let Some(mut pending) = self.outstanding.remove(&host) else { continue };
+            if matches!(answer, Err(OperatorError::Rejected { .. })) {
+                // The call is still queued. A later connection would carry it, and its reply would pass for the next.
+                self.endpoint.disconnect(self.endpoint.peer_for(host));
+            }
+            if matches!(answer, Err(OperatorError::Unreachable(_))) {
+                if std::mem::take(&mut pending.may_repeat) && self.send(pending.at).is_ok() {
+                    self.outstanding.insert(host, pending);
+                    continue;
+                }
+                // One host may have dozens of calls, and is dialled only once.
+                self.waiting.retain(|&at| self.calls[at].0 != host);
+            }
+            self.answers.push((pending.at, answer));
+        }
+        let now = Instant::now();
+        for (host, mut call) in Vec::from_iter(self.outstanding.extract_if(.., |_, it| it.deadline <= now)) {
+            if self.frames(host) >= call.frames + LEAST_PROGRESS {
+                (call.deadline, call.frames) = (self.deadline(), self.frames(host));
+            }
+            self.outstanding.insert(host, call);
+        }
+        self.give_up(|call| call.deadline <= now);
+    }
+
+    fn give_up(&mut self, is_over: impl Fn(&Outstanding) -> bool) {
+        for (host, _) in self.outstanding.extract_if(.., |_, call| is_over(call)) {
+            if !self.endpoint.is_connected(self.endpoint.peer_for(host)) {
+                self.waiting.retain(|&at| self.calls[at].0 != host);
+            }
+            // Otherwise a late reply would be mistaken for the reply to the next call.
+            self.endpoint.disconnect(self.endpoint.peer_for(host));
+        }
+    }
+
+    fn deadline(&self) -> Instant {
         let own = Instant::now() + self.timeout;
-        self.deadline().map_or(own, |latest| latest.min(own))
+        self.latest.map_or(own, |latest| latest.min(own))
+    }
+
+    fn is_connected(&self, host: ProcessId) -> bool {
+        self.endpoint.is_connected(self.endpoint.peer_for(host))
     }
 
     fn frames(&self, host: ProcessId) -> u64 {
         self.endpoint.path(self.endpoint.peer_for(host)).map_or(0, |it| it.stream_frames)
     }
 
-    fn repeat(&mut self, host: ProcessId, call: &Bytes) -> bool {
-        self.endpoint.send(self.endpoint.peer_for(host), LANE, call.clone()).is_ok()
+    fn send(&mut self, at: usize) -> Result<(), statite_net::SendError> {
+        let (host, call) = &self.calls[at];
+        self.endpoint.send(self.endpoint.peer_for(*host), LANE, call.clone())
     }
 }
 

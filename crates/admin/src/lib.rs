@@ -119,7 +119,8 @@ pub enum OperatorError {
 pub struct Operator {
     cluster: Cluster,
     credential: Credential,
-    endpoint: Endpoint,
+    /// Never empty. See [`exchange`].
+    endpoints: Vec<Endpoint>,
     net: Shared,
     cell: CellId,
     /// The host through which each station was last reached.
@@ -140,6 +141,8 @@ pub struct Operator {
     confirmed_layout: Option<LayoutOrigin>,
     /// For a command that is to deliver the operator's own version, or compare it with the hosts'.
     pub keeps_own_version: bool,
+    /// See [`pass_over_silent_hosts`](Self::pass_over_silent_hosts).
+    passed_over: BTreeSet<ProcessId>,
     /// The stations that have been waited for in vain.
     silent_stations: BTreeSet<StationId>,
     /// Hosts that have said so. What they answered then does not count, even if they have caught up since.
@@ -155,15 +158,28 @@ impl Operator {
         credential: Credential,
         bind: Option<SocketAddr>,
     ) -> Result<Self, OperatorError> {
+        Self::with_sockets(cluster, credential, bind, exchange::sockets_for(cluster))
+    }
+
+    fn with_sockets(
+        cluster: &Cluster,
+        credential: Credential,
+        bind: Option<SocketAddr>,
+        sockets: usize,
+    ) -> Result<Self, OperatorError> {
         if credential.identity() != Identity::Operator {
             return Err(OperatorError::NotAnOperator(credential.identity()));
         }
-        let config = cluster.caller(bind, credential.clone());
-        let (net, endpoint) = (config.shared.clone(), Endpoint::bind(config)?);
+        let mut config = cluster.caller(bind, credential.clone());
+        let (net, mut endpoints) = (config.shared.clone(), Vec::new());
+        for _ in 0..sockets {
+            endpoints.push(Endpoint::bind(config.clone())?);
+            config.bind.set_port(0);
+        }
         Ok(Self {
             cluster: cluster.clone(),
             credential,
-            endpoint,
+            endpoints,
             net,
             cell: CellId::FIRST,
             relays: BTreeMap::new(),
@@ -175,6 +191,7 @@ impl Operator {
             is_ahead: None,
             confirmed_layout: None,
             keeps_own_version: false,
+            passed_over: BTreeSet::new(),
             silent_stations: BTreeSet::new(),
             catching_up: BTreeSet::new(),
             in_doubt: BTreeSet::new(),
@@ -183,8 +200,8 @@ impl Operator {
 
     /// Another with a socket of its own, for another thread.
     pub fn fork(&self) -> Result<Self, OperatorError> {
-        let bind = SocketAddr::new(self.endpoint.local_address().ip(), 0);
-        let new = Self::new(&self.cluster, self.credential.clone(), Some(bind))?;
+        let bind = SocketAddr::new(self.endpoints[0].local_address().ip(), 0);
+        let new = Self::with_sockets(&self.cluster, self.credential.clone(), Some(bind), 1)?;
         Ok(Self { relays: self.relays.clone(), timeout: self.timeout, ..new })
     }
 
@@ -192,6 +209,7 @@ impl Operator {
     pub fn reset(&mut self) {
         (self.patience, self.give_up, self.assets) = (Duration::MAX, None, AssetSource::None);
         (self.cell, self.last_seen) = (CellId::FIRST, None);
+        self.passed_over.clear();
         self.silent_stations.clear();
         self.catching_up.clear();
         self.in_doubt.clear();
@@ -242,23 +260,23 @@ impl Operator {
         let current = self.cell;
         let search_order = |process: &ProcessId| (!overhead.contains(&process.host), process.cell != current);
         processes.sort_by_cached_key(search_order);
-        for group in processes.chunk_by(|a, b| search_order(a) == search_order(b)) {
-            let statuses = group.iter().zip(self.status_of(group));
-            let sources: Vec<_> = statuses
-                .flat_map(|(&process, status)| {
-                    status.into_iter().flat_map(|it| it.sessions).map(move |held| (process, held))
-                })
-                .filter(|(_, held)| held.session == session && matches!(held.role, Role::Source { .. }))
-                .collect();
-            let all = sources.iter().map(|(_, held)| held);
-            let source =
-                sources.iter().max_by_key(|(_, held)| (!held.is_stale_crew(all.clone()), held.term)).cloned();
-            if let Some((process, held)) = source {
-                self.cell = process.cell;
-                return Ok((process.host, held));
-            }
-        }
-        Err(OperatorError::NoSource(session))
+        let mut groups = processes.chunk_by(|a, b| search_order(a) == search_order(b));
+        groups.find_map(|group| self.source_among(group, session)).ok_or(OperatorError::NoSource(session))
+    }
+
+    fn source_among(&mut self, hosts: &[ProcessId], session: SessionId) -> Option<(HostId, SessionStatus)> {
+        let statuses = hosts.iter().zip(self.status_of(hosts));
+        let sources: Vec<_> = statuses
+            .flat_map(|(&process, status)| {
+                status.into_iter().flat_map(|it| it.sessions).map(move |held| (process, held))
+            })
+            .filter(|(_, held)| held.session == session && matches!(held.role, Role::Source { .. }))
+            .collect();
+        let all = sources.iter().map(|(_, held)| held);
+        let (process, held) =
+            sources.iter().max_by_key(|(_, held)| (!held.is_stale_crew(all.clone()), held.term)).cloned()?;
+        self.cell = process.cell;
+        Some((process.host, held))
     }
 
     /// Starts a move to `to`, or to whichever host suits. Returns the source that agreed to it.

@@ -88,6 +88,7 @@ impl NameCheck {
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // This also brings the operator's configuration up to date.
     let mut survey = operator.survey().into_diagnostic()?;
+    operator.pass_over_silent_hosts(&survey);
     let sky = operator.cluster().sky.clone();
     let (site, site_name) = site_in_force(operator, args.site.as_deref())?;
     let cells = operator.cluster().file.book.cells();
