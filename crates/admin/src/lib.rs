@@ -255,7 +255,7 @@ impl Operator {
             return Ok(self.last_seen.insert(served).holders[0].clone());
         }
         let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
-        let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|w| w.host).collect();
+        let overhead: Vec<_> = sky.sites().flat_map(|site| sky.hosts_over(site, now)).collect();
         let mut processes = self.cluster.file.book.processes();
         let current = self.cell;
         let search_order = |process: &ProcessId| (!overhead.contains(&process.host), process.cell != current);

@@ -290,6 +290,12 @@ impl Operator {
     ) -> BTreeMap<CellId, Vec<ProcessId>> {
         let (file, sky, now) = (&self.cluster.file, &self.cluster.sky, self.cluster.sky_time(Instant::now()));
         let answering = BTreeSet::from_iter(survey.answering_in(None));
+        let is_unheard =
+            |it: &ProcessId| !answering.contains(it) && !records.covers(site, *it) && file.is_usable(*it);
+        // Where each host has been takes long to work out for a large sky.
+        if !file.book.processes().iter().any(is_unheard) {
+            return BTreeMap::new();
+        }
         let near = sky.site_named(&site).map_or_else(Vec::new, |site| sky.hosts_near(site, now));
         let holders = sky.possible_holders(&site, if crew.is_empty() { &near } else { crew }, now, now);
         let mut holders = BTreeSet::from_iter(holders);
@@ -304,7 +310,7 @@ impl Operator {
         }
         let mut unheard = BTreeMap::<_, Vec<_>>::new();
         for process in holders.into_iter().flat_map(|host| host.processes(file.book.cells())) {
-            if file.is_usable(process) && !answering.contains(&process) && !records.covers(site, process) {
+            if is_unheard(&process) {
                 unheard.entry(process.cell).or_default().push(process);
             }
         }

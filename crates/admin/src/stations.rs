@@ -203,13 +203,14 @@ impl Operator {
     fn guess_relays(&mut self, stations: &[StationId]) -> BTreeSet<StationId> {
         let (mut connected, unknown): (BTreeSet<_>, BTreeSet<StationId>) =
             stations.iter().partition(|it| self.relays.contains_key(it));
-        let mut wanted: BTreeMap<_, _> =
-            unknown.into_iter().map(|it| (it, self.hosts_over(it.site))).collect();
+        let sites = BTreeSet::from_iter(unknown.iter().map(|it| it.site));
+        let over = BTreeMap::from_iter(sites.into_iter().map(|site| (site, self.hosts_over(site))));
+        let mut wanted = BTreeMap::from_iter(unknown.into_iter().map(|it| (it, &over[&it.site])));
         if wanted.is_empty() {
             return connected;
         }
         let calls =
-            self.to_possible_relays(&wanted.values().flatten().copied().collect(), &Call::ConnectedStations);
+            self.to_possible_relays(&over.values().flatten().copied().collect(), &Call::ConnectedStations);
         let mut found = Vec::new();
         self.exchange_until(&calls, |process, answer| {
             let Ok(Reply::ConnectedStations(listed)) = answer else { return false };
@@ -238,7 +239,7 @@ impl Operator {
 
     fn hosts_over(&self, site: SiteName) -> BTreeSet<HostId> {
         let (sky, now) = (&self.cluster.sky, self.cluster.sky_time(Instant::now()));
-        sky.site_named(&site).into_iter().flat_map(|site| sky.in_range(site, now)).map(|it| it.host).collect()
+        sky.site_named(&site).into_iter().flat_map(|site| sky.hosts_over(site, now)).collect()
     }
 
     fn to_possible_relays(&self, in_range: &BTreeSet<HostId>, call: &Call) -> Vec<(ProcessId, Bytes)> {

@@ -154,6 +154,14 @@ impl Operator {
 }
 
 impl Survey {
+    /// What the hosts said, for another thread. Those that gave no status count as unreachable.
+    pub fn copy_of_hosts(&self) -> Self {
+        let copy = |(process, status): &(ProcessId, Result<HostStatus, _>)| {
+            (*process, status.as_ref().cloned().map_err(|_| OperatorError::Unreachable(*process)))
+        };
+        Self { hosts: self.hosts.iter().map(copy).collect(), ..Self::default() }
+    }
+
     pub fn answering(&self) -> impl Iterator<Item = (ProcessId, &HostStatus)> {
         self.hosts.iter().filter_map(|(process, status)| Some((*process, status.as_ref().ok()?)))
     }

@@ -543,7 +543,7 @@ pub fn catch_up(operator: &mut Operator) -> Result<()> {
 /// Every process, beginning with those that are over a site.
 pub fn by_urgency(cluster: &Cluster) -> Vec<ProcessId> {
     let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
-    let overhead: Vec<_> = sky.sites().flat_map(|site| sky.in_range(site, now)).map(|it| it.host).collect();
+    let overhead: Vec<_> = sky.sites().flat_map(|site| sky.hosts_over(site, now)).collect();
     let mut processes = cluster.file.book.processes();
     processes.sort_by_cached_key(|process| !overhead.contains(&process.host));
     processes

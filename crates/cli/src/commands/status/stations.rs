@@ -65,9 +65,13 @@ impl Stations {
         let ids: Vec<_> = file.stations().filter(|it| sky.site_named(&it.site).is_some()).collect();
         let (infos, now) =
             (operator.info_of_stations(&ids), operator.cluster().sky_time(std::time::Instant::now()));
-        let is_away =
-            |id: StationId| sky.site_named(&id.site).is_some_and(|site| sky.in_range(site, now).is_empty());
-        let row = |(id, info): (_, Result<_, _>)| Row::new(id, info.ok(), is_away(id), operator.time());
+        let is_away = |id: StationId| {
+            sky.site_named(&id.site).is_some_and(|site| sky.hosts_over(site, now).next().is_none())
+        };
+        let row = |(id, info): (_, Result<_, _>)| {
+            let is_away = info.is_err() && is_away(id);
+            Row::new(id, info.ok(), is_away, operator.time())
+        };
         let sites = sky.sites().filter_map(|site| sky.stable_name(site));
         Self {
             rows: ids.into_iter().zip(infos).map(row).collect(),
