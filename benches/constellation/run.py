@@ -8,6 +8,7 @@ It exits with 1 if an answer is wrong. A time that misses its target is only mar
 """
 
 import argparse
+import json
 import random
 import shutil
 import signal
@@ -40,7 +41,7 @@ def report(what: str, seconds: list[float], target: float | None = None) -> None
 def timed(what: str, results: list[Result], target: float | None = None) -> list[Result]:
     """Returns those that succeeded, which must be all."""
     report(what, [result.seconds for result in results], target)
-    failed = [result.errors or result.output[-300:] for result in results if result.status]
+    failed = [result.errors[-300:] or result.output[-300:] for result in results if result.status]
     check(not failed, f"{what} failed {len(failed)} times: {failed[:1]}")
     return [result for result in results if not result.status]
 
@@ -81,8 +82,15 @@ def create(sky: Constellation, args: argparse.Namespace) -> None:
         return result
 
     began = time.monotonic()
-    timed("session create", [one(session) for session in sessions[:10]], 2)
-    timed(f"session create, {args.threads} at once", in_parallel(one, sessions[10:], args.threads))
+    alone, together, listed = sessions[:3], sessions[3 : 3 + args.threads], sessions[3 + args.threads :]
+    timed("session create", [one(session) for session in alone], 2)
+    timed(f"session create, {args.threads} at once", in_parallel(one, together, args.threads))
+    file = sky.directory / "sessions.json"
+    file.write_text(json.dumps([{"name": it.name, "site": it.site} for it in listed]))
+    for result in timed(f"session create --from, of {len(listed)}", [sky.operate("session", "create", "--from", file, "--app", app, "--json")]):
+        for session, row in zip(listed, result.json()["sessions"], strict=True):
+            session.id = row["id"]
+            sky.sessions.append(session)
     report(f"creating {len(sessions)}", [time.monotonic() - began], 60)
     check_service(sky)
 
@@ -160,7 +168,7 @@ def main() -> None:
     parser.add_argument("--sessions", type=int, default=600, help="at least 20")
     parser.add_argument("--site", action="append", help="a farm, in place of all 40; it may be given several times")
     parser.add_argument("--dead", type=float, default=0.03, help="the share of the hosts that is killed")
-    parser.add_argument("--threads", type=int, default=16, help="how many sessions are created at once")
+    parser.add_argument("--threads", type=int, default=16, help="how many commands at once each create one session")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--keep", type=Path, help="a new directory for the cluster's files and logs, which stays")
     args = parser.parse_args()

@@ -1,7 +1,6 @@
 //! `statite session create`.
 
-use std::path::Path;
-use std::process::ExitCode;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use miette::{IntoDiagnostic, Result, bail, ensure, miette};
@@ -11,9 +10,11 @@ use statite_client::CellId;
 use statite_membrane::Bundle;
 use statite_protocol::{MemberId, Needs, SessionId, SiteId, SiteName};
 
+use super::create_many;
+use super::many::{HEADING, Pace};
+use super::outcome::Outcome;
 use crate::cluster_files::choose_site;
 use crate::commands::deploy::{movable, movable_bundle};
-use crate::operator_args::OperatorArgs;
 use crate::output::list;
 use crate::service_args::{APPLY_IT, ensure_app_may_call};
 
@@ -24,24 +25,31 @@ const LONGEST_NAME: usize = 1024;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   statite session create turbine-7 --site north --app my-app
-  statite session create turbine-8 --site north --app $HASH --args '{\"blade\": 2}' --json")]
+  statite session create turbine-8 --site north --app $HASH --args '{\"blade\": 2}' --json
+  statite session create --from turbines.json --app my-app")]
 pub struct Args {
     /// The session's name
-    name: String,
+    #[arg(required_unless_present = "from", conflicts_with_all = ["from", "parallel", "keep_going"])]
+    name: Option<String>,
     /// One of the cluster file's sites; may be left out if there is only one
     #[arg(long)]
-    site: Option<String>,
+    pub site: Option<String>,
     /// The app's directory, or the hash that `statite deploy` printed
     #[arg(long, default_value = ".")]
-    app: String,
+    pub app: String,
     /// Given to the app's first turn
     #[arg(long, default_value = "", hide_default_value = true)]
-    args: String,
+    pub args: String,
     /// The cell to put it in [default: chosen by its site, and by the load that hosts measure]
     #[arg(long, value_name = "N")]
-    cell: Option<u16>,
+    pub cell: Option<u16>,
     #[command(flatten)]
-    name_check: NameCheck,
+    pub name_check: NameCheck,
+    /// A JSON array of the sessions to create. Each has a `name`, and may have its own `site`, `args` and `cell`
+    #[arg(long, value_name = "FILE", help_heading = HEADING)]
+    pub from: Option<PathBuf>,
+    #[command(flatten)]
+    pub pace: Pace,
 }
 
 #[derive(clap::Args)]
@@ -85,47 +93,88 @@ impl NameCheck {
     }
 }
 
-pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
-    // This also brings the operator's configuration up to date.
-    let mut survey = operator.survey().into_diagnostic()?;
-    operator.pass_over_silent_hosts(&survey);
-    let sky = operator.cluster().sky.clone();
-    let (site, site_name) = site_in_force(operator, args.site.as_deref())?;
-    let cells = operator.cluster().file.book.cells();
-    if args.cell.is_some_and(|cell| cell >= cells) {
-        bail!("the cluster has {cells} cells, numbered from 0");
-    }
-    operator.ensure_stations_answer(site_name).into_diagnostic()?;
-    let abandoned = args.name_check.run(operator, &mut survey, &args.name, |_, _| false)?;
-    let bundle = find_bundle(operator, &survey, &args.app)?;
+/// What is asked for, of one session.
+pub struct Order {
+    pub name: String,
+    pub site_name: SiteName,
+    args: String,
+    cell: Option<CellId>,
+}
 
+impl Order {
+    /// Call it after a survey, which brings the operator's configuration up to date.
+    pub fn new(
+        operator: &Operator,
+        name: String,
+        site: Option<&str>,
+        args: String,
+        cell: Option<u16>,
+    ) -> Result<Self> {
+        let (_, site_name) = site_in_force(operator, site)?;
+        let cells = operator.cluster().file.book.cells();
+        if cell.is_some_and(|cell| cell >= cells) {
+            bail!("the cluster has {cells} cells, numbered from 0");
+        }
+        Ok(Self { name, site_name, args, cell: cell.map(CellId) })
+    }
+}
+
+/// An app's bundle, and what a new session of it needs.
+pub type App = (Bytes, Needs);
+
+pub fn run(args: Args, operator: &mut Operator) -> Result<Outcome> {
+    let Some(name) = args.name.clone() else { return create_many::run(&args, operator) };
+    let mut survey = operator.survey().into_diagnostic()?;
+    let order = Order::new(operator, name, args.site.as_deref(), args.args, args.cell)?;
+    create(operator, &mut survey, &order, &args.name_check, |operator, survey| {
+        find_app(operator, survey, &args.app)
+    })
+}
+
+pub fn find_app(operator: &mut Operator, survey: &Survey, app: &str) -> Result<App> {
+    let bundle = find_bundle(operator, survey, app)?;
     // Hosts would otherwise admit a session whose first copy they cannot build.
     let summary =
         statite_membrane::check(&Bundle::decode(bundle.clone()).into_diagnostic()?).into_diagnostic()?;
+    Ok((bundle, Needs { state_bytes: summary.initial_memory, ..Needs::default() }))
+}
+
+/// `survey` is of every host. `app` is called once the name has been found to be free.
+pub fn create(
+    operator: &mut Operator,
+    survey: &mut Survey,
+    order: &Order,
+    name_check: &NameCheck,
+    app: impl FnOnce(&mut Operator, &Survey) -> Result<App>,
+) -> Result<Outcome> {
+    let Order { name, site_name, .. } = order;
+    operator.pass_over_silent_hosts(survey);
+    operator.ensure_stations_answer(*site_name).into_diagnostic()?;
+    let abandoned = name_check.run(operator, survey, name, |_, _| false)?;
+    let (bundle, needs) = app(operator, survey)?;
+    let (site, _) = site_in_force(operator, Some(site_name))?;
     let new = NewSession {
-        needs: Needs { state_bytes: summary.initial_memory, ..Needs::default() },
-        args: args.args.into(),
-        cell: args.cell.map(CellId),
+        needs,
+        args: order.args.clone().into(),
+        cell: order.cell,
         claims_name: true,
-        ..NewSession::new(&args.name, site, bundle)
+        ..NewSession::new(name, site, bundle)
     };
-    operator.close_abandoned(&survey, &abandoned).into_diagnostic()?;
+    operator.close_abandoned(survey, &abandoned).into_diagnostic()?;
     let spec = operator.create(&new).map_err(|error| match error {
         OperatorError::Unstarted { session: id, founders } => miette!(
-            "{} ({id}) was not seen to reach two hosts' disks in time; check {}. It may yet start. If it does not, run \
+            "{name} ({id}) was not seen to reach two hosts' disks in time; check {}. It may yet start. If it does not, run \
              `statite session close --force {id}`, and repeat this command",
-            args.name,
             list(founders)
         ),
         error => miette!("{error}"),
     })?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
-    let text = format!("Created {} as {id}, on {}", args.name, list(crew.map(|host| host.in_cell(cell))));
-    out.print(
-        json!({ "id": id.to_string(), "name": args.name, "site": sky.site_name(site), "cell": cell, "crew": crew }),
-        &text,
-    );
-    Ok(ExitCode::SUCCESS)
+    Ok(Outcome {
+        json: json!({ "id": id.to_string(), "name": name, "site": site_name, "cell": cell, "crew": crew }),
+        text: format!("Created {name} as {id}, on {}", list(crew.map(|host| host.in_cell(cell)))),
+        is_success: true,
+    })
 }
 
 /// The open sessions with this name, on the hosts that answered `before`. The `abandoned` ones have been closed since.

@@ -3,6 +3,7 @@
 mod close;
 pub mod condition;
 mod create;
+mod create_many;
 pub mod describe;
 mod disagreement;
 mod doubtful_bases;
@@ -108,7 +109,7 @@ pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
         exit::verdict(outcome.is_success)
     };
     match action {
-        Action::Create(args) => create::run(args, operator, &out),
+        Action::Create(args) => create::run(args, operator).map(print),
         Action::List => list(operator, &out),
         Action::Show { session, handovers } => show(operator, &out, &session, handovers),
         Action::Move { session, to, wait } => hand_over(operator, &out, &session, to, wait),

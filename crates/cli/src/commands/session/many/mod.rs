@@ -11,9 +11,10 @@ use miette::{IntoDiagnostic, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use statite_admin::{Operator, SessionSurvey};
 
-use self::queue::{Queue, Task};
-use self::report::{Report, SessionResult};
-pub use self::targets::{App, MANY, Targets};
+use self::queue::Queue;
+pub use self::queue::Task;
+pub use self::report::{Report, SessionResult, Subject};
+pub use self::targets::{App, HEADING, MANY, Pace, Targets};
 use super::close::is_deleted;
 use super::outcome::{Context, Outcome};
 
@@ -35,7 +36,15 @@ pub fn run<A: Action>(
 ) -> Result<Outcome> {
     let selection = targets.select(operator)?;
     let sessions = &selection.sessions;
-    let report = Report::new(sessions, sessions.iter().map(|it| action.reason_to_skip(it)));
+    let subject = |it: &SessionSurvey| Subject {
+        id: Some(it.id()),
+        name: it.status().name.clone(),
+        site: it.status().site,
+    };
+    let report = Report::new(
+        sessions.iter().map(subject).collect(),
+        sessions.iter().map(|it| action.reason_to_skip(it)),
+    );
     if targets.dry_run {
         return Ok(report.into_plan(A::DONE, &selection.doubts));
     }
@@ -44,7 +53,22 @@ pub fn run<A: Action>(
         hosts: sessions[number].holders.iter().map(|&(host, _)| host).collect(),
         state_bytes: sessions[number].status().needs.state_bytes,
     }));
-    let workers = (0..tasks.len().min(targets.parallel.into())).map(|_| operator.fork());
+    work_through(tasks, &targets.pace, operator, &report, |operator, number| {
+        let context = Context { cluster_path, say: &|text| report.warn(number, text) };
+        attempt(action, operator, &sessions[number], &context)
+    })?;
+    Ok(report.into_outcome(A::DONE, &selection.doubts))
+}
+
+/// `take` is given a task's number, and an operator that no other thread is using.
+pub fn work_through(
+    tasks: Vec<Task>,
+    pace: &Pace,
+    operator: &Operator,
+    report: &Report,
+    take: impl Fn(&mut Operator, usize) -> SessionResult + Sync,
+) -> Result<()> {
+    let workers = (0..tasks.len().min(pace.parallel.into())).map(|_| operator.fork());
     let workers = workers.collect::<Result<Vec<_>, _>>().into_diagnostic()?;
     let (queue, has_changed) = (Mutex::new(Queue::new(tasks)), Condvar::new());
     let work = |mut operator: Operator| {
@@ -54,12 +78,10 @@ pub fn run<A: Action>(
                 has_changed.wait(&mut queue);
                 continue;
             };
-            let result = MutexGuard::unlocked(&mut queue, || {
-                let context = Context { cluster_path, say: &|text| report.warn(task.number, text) };
-                attempt(action, &mut operator, &sessions[task.number], &context)
-            });
+            operator.reset();
+            let result = MutexGuard::unlocked(&mut queue, || take(&mut operator, task.number));
             queue.end(&task);
-            if result.is_failure() && !targets.keep_going {
+            if result.is_failure() && !pace.keep_going {
                 queue.stop();
             }
             report.record(task.number, result);
@@ -67,7 +89,7 @@ pub fn run<A: Action>(
         }
     };
     thread::scope(|scope| workers.into_iter().for_each(|operator| _ = scope.spawn(|| work(operator))));
-    Ok(report.into_outcome(A::DONE, &selection.doubts))
+    Ok(())
 }
 
 /// Minutes may have passed since `listed`, and a backend goes on closing sessions meanwhile.
@@ -77,7 +99,6 @@ fn attempt(
     listed: &SessionSurvey,
     context: &Context,
 ) -> SessionResult {
-    operator.reset();
     let has_closed =
         operator.follow(listed).map_or_else(|| is_deleted(operator, listed.id()), |it| !it.is_open());
     match has_closed {

@@ -6,13 +6,20 @@ use std::io::{self, Write};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use statite_admin::SessionSurvey;
+use statite_protocol::{SessionId, SiteName};
 
 use crate::commands::session::outcome::Outcome;
-use crate::output::{count, printable};
+use crate::output::{count, or_dash, printable};
 
-pub struct Report<'a> {
-    sessions: &'a [SessionSurvey],
+pub struct Subject {
+    /// `None` for a session that is to be created.
+    pub id: Option<SessionId>,
+    pub name: String,
+    pub site: SiteName,
+}
+
+pub struct Report {
+    sessions: Vec<Subject>,
     results: Mutex<Vec<SessionResult>>,
     bar: ProgressBar,
 }
@@ -45,8 +52,8 @@ impl SessionResult {
     }
 }
 
-impl<'a> Report<'a> {
-    pub fn new(sessions: &'a [SessionSurvey], reasons_to_skip: impl Iterator<Item = Option<String>>) -> Self {
+impl Report {
+    pub fn new(sessions: Vec<Subject>, reasons_to_skip: impl Iterator<Item = Option<String>>) -> Self {
         let results = reasons_to_skip.map(|it| it.map_or(SessionResult::Untried, SessionResult::Skipped));
         let style = ProgressStyle::with_template("{bar:20} {pos}/{len}, about {eta} left")
             .expect("it is well formed");
@@ -80,7 +87,7 @@ impl<'a> Report<'a> {
     pub fn into_plan(self, done: &str, doubts: &[String]) -> Outcome {
         let row = |number: usize| {
             let session = &self.sessions[number];
-            format!("{}\t{}\t{}", session.id(), session.status().site, self.name(number))
+            format!("{}\t{}\t{}", or_dash(session.id), session.site, self.name(number))
         };
         let mut lines = Vec::from_iter(self.untried().into_iter().map(row));
         lines.push(format!(
@@ -125,11 +132,12 @@ impl<'a> Report<'a> {
 
     fn conclude(self, lines: Vec<String>, doubts: &[String], is_success: bool) -> Outcome {
         self.bar.finish_and_clear();
-        let describe = |(session, result): (&SessionSurvey, &SessionResult)| {
+        let describe = |(session, result): (&Subject, &SessionResult)| {
             let details =
                 if let SessionResult::Tried(outcome) = result { &outcome.json } else { &Value::Null };
             json!({
-                "id": session.id().to_string(), "name": session.status().name, "site": session.status().site,
+                "id": session.id.map_or(details["id"].clone(), |id| id.to_string().into()),
+                "name": session.name, "site": session.site,
                 "result": result.name(), "text": result.text(), "details": details,
             })
         };
@@ -150,7 +158,7 @@ impl<'a> Report<'a> {
     }
 
     fn name(&self, number: usize) -> String {
-        printable(&self.sessions[number].status().name)
+        printable(&self.sessions[number].name)
     }
 
     /// The work goes on even if nobody reads this.

@@ -31,6 +31,15 @@ pub struct Targets {
     /// The open sessions of this app. Give the name in its manifest, or the hash of one version
     #[arg(long, value_name = "APP", help_heading = HEADING)]
     pub running: Option<App>,
+    #[command(flatten)]
+    pub pace: Pace,
+    /// Only list the sessions that would be worked on
+    #[arg(long, help_heading = HEADING)]
+    pub dry_run: bool,
+}
+
+#[derive(Clone, clap::Args)]
+pub struct Pace {
     /// The most sessions to work on at once
     #[arg(long, default_value_t = 32, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=128), help_heading = HEADING)]
     pub parallel: u16,
@@ -39,12 +48,9 @@ pub struct Targets {
     /// Go on with the other sessions after one has failed
     #[arg(long, help_heading = HEADING)]
     pub keep_going: bool,
-    /// Only list the sessions that would be worked on
-    #[arg(long, help_heading = HEADING)]
-    pub dry_run: bool,
 }
 
-const HEADING: &str = "Many sessions";
+pub const HEADING: &str = "Many sessions";
 
 #[derive(Clone)]
 pub enum App {
