@@ -42,7 +42,7 @@ groups:
         expr: statite_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }
         annotations:
-          summary: The host's credential expires within 30 days; see `statite keys renew`
+          summary: The credential of this host or station expires within 30 days; see `statite keys renew`
       - alert: StatiteElementsStale
         expr: time() - statite_elements_epoch_timestamp_seconds > 7 * 86400
         labels: { severity: ticket }
@@ -53,4 +53,37 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: The host has an old configuration; its log says if it cannot take the new one
+          summary: This host or station has an old configuration; its log says if it cannot take the new one
+  - name: statite-sites
+    rules:
+      - alert: StatiteStationDown
+        expr: up{job="statite-stations"} == 0 or statite_station_noting == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The station is down or notes nothing, so its site can neither recover nor create a session
+      - alert: StatiteSiteCutOff
+        expr: max by (site) (statite_site_hosts_connected) == 0 and max by (site) (statite_site_hosts_in_range) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No station of {{ $labels.site }} reaches any of the hosts in range
+      - alert: StatiteSessionSilent
+        expr: min by (site, session, name) (statite_session_silence_seconds) > 90
+        labels: { severity: page }
+        annotations:
+          summary: No station hears {{ $labels.name }}; `statite session show` says what it waits for
+      - alert: StatiteHeadsetsWaiting
+        expr: count by (site, session, name) (statite_session_wait_seconds > 2 or statite_session_refused_headsets > 0)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Headsets of {{ $labels.name }} are not being served
+      # With fewer than 20 moves, one lost host would set it off.
+      - alert: StatitePausesTooLong
+        expr: >
+          sum by (site) (increase(statite_site_pause_seconds_bucket{le="0.01"}[1h]))
+          / (sum by (site) (increase(statite_site_pause_seconds_count[1h])) >= 20) < 0.95
+        labels: { severity: ticket }
+        annotations:
+          summary: At {{ $labels.site }}, more than one move in twenty has paused for over 10 ms

@@ -8,6 +8,8 @@ use statite_net::{BindError, Identity, Invalid, StationId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StationError {
+    #[error("cannot serve metrics on {address}: {cause}")]
+    Metrics { address: std::net::SocketAddr, cause: io::Error },
     #[error("this is the credential of {0}; a station's is named station-SITE-N.credential")]
     NotAStation(Identity),
     #[error("the new credential is that of {0}, and a station cannot become another while it runs")]

@@ -231,6 +231,11 @@ impl Witness {
         Ok(left.nth(COPIED_AT_ONCE - 1).map(|(&session, _)| session))
     }
 
+    /// With their names.
+    pub(crate) fn open_sessions(&self) -> Vec<(SessionId, String)> {
+        self.lock().station.open_sessions().map(|(session, name)| (session, name.into())).collect()
+    }
+
     pub(crate) fn sessions(&self) -> usize {
         self.lock().station.records().len()
     }

@@ -16,6 +16,7 @@ use crate::Shared;
 use crate::arrivals::Arrivals;
 use crate::kept_outputs::KeptOutputs;
 use crate::messages::{self, Code, Fault, FromHeadset, Open, Resume, SealText, ToHeadset};
+use crate::meter::Meter;
 use crate::opening::{Headset, Opening, check_token};
 use crate::registry::Registration;
 use crate::socket::{End, blocked};
@@ -60,6 +61,7 @@ pub(crate) struct Bridge {
     output_parts: bool,
     /// Present if the headset wants any, until it has been told of a close.
     transients: Option<Box<Transients>>,
+    meter: Option<Meter>,
     warned: bool,
     heard_at: Instant,
     alive_at: Instant,
@@ -113,6 +115,7 @@ impl Bridge {
         Some(Self {
             headset,
             is_ready: true,
+            meter: shared.meters.as_ref().map(|it| it.open(SessionId(grant.session))),
             shared,
             driver,
             station,
@@ -176,7 +179,9 @@ impl Bridge {
             self.renewal = None;
             self.driver.renew(checked?).map_err(|it| Code::BadToken.because(it))?;
         }
+        let first = self.next_input;
         self.read_headset(now)?;
+        self.meter.iter_mut().for_each(|it| it.on_read(now, first..self.next_input));
         if let Some(closes_by) = self.closes_by {
             self.driver.flush();
             return if now < closes_by { Ok(()) } else { Err(End::Over) };
@@ -187,8 +192,9 @@ impl Bridge {
         self.keep_alive(now)
     }
 
-    pub fn send_to_headset(&mut self) -> Result<(), End> {
+    pub fn send_to_headset(&mut self, now: Instant) -> Result<(), End> {
         while let Some(event) = self.driver.next_event() {
+            self.meter.iter_mut().for_each(|it| it.on_event(now, &event));
             self.tell(event)?;
         }
         if let Some(transients) = &mut self.transients {
@@ -352,6 +358,7 @@ impl Bridge {
                 return Err(Code::Unavailable.because("hosts reject the station; connect again").into());
             }
             self.alive_at = now + ALIVE_INTERVAL;
+            self.meter.iter_mut().for_each(|it| it.publish(now));
             let unanswered_ms = self.driver.unanswered_for().as_millis() as u64;
             blocked(self.headset.socket.write(ToHeadset::Alive { unanswered_ms }.into()))?;
             self.ping()?;

@@ -108,7 +108,7 @@ impl EventLoop {
                 self.kept.retain_mut(|kept| kept.send_to_hosts(now));
                 self.hub.flush();
             }
-            self.for_each(Bridge::send_to_headset);
+            self.for_each(|bridge| bridge.send_to_headset(now));
         }
     }
 

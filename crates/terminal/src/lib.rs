@@ -12,6 +12,7 @@ mod forwarder;
 mod http;
 mod kept_outputs;
 mod messages;
+mod meter;
 mod metered;
 mod opening;
 mod origin;
@@ -31,6 +32,7 @@ use statite_protocol::SiteName;
 
 use crate::event_loop::Loops;
 pub use crate::forwarder::{Forwarder, ForwarderError};
+pub use crate::meter::{Meters, SessionHeadsets};
 pub use crate::origin::{BadOrigin, Origin};
 use crate::registry::Registry;
 pub use crate::uplink::Uplink;
@@ -67,6 +69,7 @@ struct Shared {
     settings: Settings,
     registry: Registry,
     loops: Loops,
+    meters: Option<Meters>,
     station: Option<Arc<dyn LocalStation>>,
     catching_up: parking_lot::Mutex<()>,
 }
@@ -83,6 +86,7 @@ impl Terminal {
                 settings,
                 registry: Registry::default(),
                 loops: Loops::default(),
+                meters: None,
                 station: None,
                 catching_up: <_>::default(),
             },
@@ -92,6 +96,12 @@ impl Terminal {
     /// Its headsets then share the station's connections.
     pub fn at_station(mut self, station: Arc<dyn LocalStation>) -> Self {
         self.shared.station = Some(station);
+        self
+    }
+
+    /// Its headsets' inputs are then timed.
+    pub fn with_meters(mut self, meters: Meters) -> Self {
+        self.shared.meters = Some(meters);
         self
     }
 

@@ -46,6 +46,9 @@ pub struct Args {
     /// Where to call the site's station with this number, if its own --link is not reachable from here
     #[arg(long, value_name = "NUMBER=IP:PORT", value_parser = parse_link_to)]
     link_to: Vec<(u32, SocketAddr)>,
+    /// Serve /metrics here. It asks for no credential, and shows the names of the site's sessions
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     ground: GroundArgs,
 }
@@ -57,7 +60,7 @@ fn parse_link_to(text: &str) -> Result<(u32, SocketAddr), &'static str> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { credential: path, directory, init, new_site, link, link_to, ground } = args;
+    let Args { credential: path, directory, init, new_site, link, link_to, metrics, ground } = args;
     let sighup = catch_sighup()?;
     ground.check_listen()?;
     let (cluster, credential) = (load_cluster(&ground.cluster)?, read_secret(&path).into_diagnostic()?);
@@ -72,13 +75,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     server::run_with_default_log(|| {
-        let station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
+        let mut station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
         let renew = station.renewer();
         ground.reload_on_sighup(sighup, cluster.clone(), move || {
             renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
         })?;
-        let terminal = ground.terminal(cluster, Some(station.id().site))?.at_station(station.witness());
+        let mut terminal = ground.terminal(cluster, Some(station.id().site))?.at_station(station.witness());
+        let metrics = metrics.map(|address| station.serve_metrics(address)).transpose().into_diagnostic()?;
         announce(&terminal);
+        if let Some((address, meters)) = metrics {
+            terminal = terminal.with_meters(meters);
+            println!("Metrics are at http://{address}/metrics");
+        }
         thread::spawn(move || terminal.serve());
         Err(station.wait_for_failure()).into_diagnostic()
     })

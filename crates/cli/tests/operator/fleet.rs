@@ -163,9 +163,7 @@ impl Fleet {
     pub fn metrics(&self, host: u32) -> String {
         let config: toml::Table =
             fs::read_to_string(self.path(&format!("host-{host}.toml"))).unwrap().parse().unwrap();
-        let mut stream = TcpStream::connect(config["bind"]["metrics"].as_str().unwrap()).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
-        io::read_to_string(stream).unwrap()
+        metrics_at(config["bind"]["metrics"].as_str().unwrap())
     }
 
     /// The hosts that hold a session with a base, once there are three and one is its source, which is first.
@@ -266,4 +264,10 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < give_up, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+pub fn metrics_at(address: &str) -> String {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+    io::read_to_string(stream).unwrap()
 }

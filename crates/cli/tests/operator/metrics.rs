@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
-use crate::fleet::{Fleet, HOSTS, repository};
+use crate::fleet::{Fleet, HOSTS, eventually, repository};
 use crate::service::Service;
 
 fn page(fleet: &Fleet, host: u32) -> String {
@@ -30,7 +30,9 @@ fn every_series_exists_from_the_start_and_is_documented_and_alerts_name_no_other
         assert_eq!(series(&page(&fleet, host)), series(&fresh[host as usize]));
     }
 
-    let (fresh, read) = (&fresh[0], |path| fs::read_to_string(repository().join(path)).unwrap());
+    eventually("the station lists the session", || fleet.station_metrics().contains(r#"name="job""#));
+    let pages = [fresh[0].clone(), fleet.station_metrics().split_once("\r\n\r\n").unwrap().1.to_owned()];
+    let (fresh, read) = (&pages.concat(), |path| fs::read_to_string(repository().join(path)).unwrap());
     let names: BTreeSet<_> =
         fresh.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.split(' ').next()).collect();
     let manual = read("docs/monitoring.md");
@@ -40,19 +42,17 @@ fn every_series_exists_from_the_start_and_is_documented_and_alerts_name_no_other
     );
     let rules = read("docs/examples/alerts.yml");
     for word in rules.split([' ', '(', ')', '[', '\n']).filter(|word| word.starts_with("statite_")) {
-        let is_exact = word.contains('{') && !word.contains(['!', '~']);
-        assert!(
-            if is_exact {
-                series(fresh).contains(word)
-            } else {
-                names.contains(word.split('{').next().unwrap())
-            },
-            "{word}"
-        );
+        let (name, label) = word.trim_end_matches('}').split_once('{').unwrap_or((word, ""));
+        let label = if label.contains(['!', '~']) { "" } else { label };
+        let is_meant = |it: &&str| {
+            it.split('{').next() == Some(name) && it.split(['{', ',', '}']).chain([""]).any(|it| it == label)
+        };
+        assert!(series(fresh).iter().any(is_meant), "{word}");
     }
 
-    if let Some(promtool) = std::env::var_os("PROMTOOL") {
-        fs::write(fleet.path("metrics.txt"), fresh).unwrap();
+    let Some(promtool) = &std::env::var_os("PROMTOOL") else { return };
+    for page in pages {
+        fs::write(fleet.path("metrics.txt"), page).unwrap();
         let input = fs::File::open(fleet.path("metrics.txt")).unwrap();
         let output = Command::new(promtool).args(["check", "metrics"]).stdin(input).output().unwrap();
         assert!(output.status.success(), "{output:?}");

@@ -7,7 +7,7 @@ use nix::unistd::Pid;
 use statite_cluster::ClusterFile;
 use statite_net::StationId;
 
-use crate::fleet::{Fleet, HOSTS, Process, eventually};
+use crate::fleet::{Fleet, HOSTS, Process, eventually, metrics_at};
 
 /// The stations' own copy of the cluster file.
 const INSTALLED: &str = "at-stations.toml";
@@ -21,10 +21,22 @@ impl Fleet {
     fn start_station(&mut self, StationId { site, number }: StationId) {
         let name = format!("station-{site}-{number}");
         let log = fs::File::create(self.path(&format!("{name}.log"))).unwrap();
-        let mut command =
-            self.command(&format!("station {name}.credential --cluster {INSTALLED} --listen 127.0.0.1:0"));
+        let mut command = self.command(&format!(
+            "station {name}.credential --cluster {INSTALLED} --listen 127.0.0.1:0 --metrics 127.0.0.1:0"
+        ));
         command.stdout(log.try_clone().unwrap()).stderr(log);
         self.stations.push((name, Process(command.spawn().unwrap())));
+    }
+
+    pub fn station_metrics(&self) -> String {
+        let mut address = None;
+        eventually("the station serves metrics", || {
+            let log = fs::read_to_string(self.path(&format!("{}.log", self.stations[0].0))).unwrap();
+            let url = log.lines().find_map(|line| line.strip_prefix("Metrics are at http://"));
+            address = url.and_then(|it| it.strip_suffix("/metrics")).map(String::from);
+            address.is_some()
+        });
+        metrics_at(&address.unwrap())
     }
 
     /// Gives a new site its two stations.

@@ -66,6 +66,11 @@ impl<P: Clone> Station<P> {
         self.answers.push((self.awaited.values().max().copied(), StationAction::Answer { to: from, answer }));
     }
 
+    /// With their names.
+    pub fn open_sessions(&self) -> impl Iterator<Item = (SessionId, &str)> {
+        self.refill.watched().filter_map(|it| Some((*it, self.records.get(it)?.facts.name_held()?)))
+    }
+
     /// Closed sessions' records are kept for good, and clients wait meanwhile. So the usual questions do not read those.
     fn find(&self, wanted: &Wanted) -> Vec<(SessionId, StationRecord)> {
         let lookup = |session| self.records.get_key_value(session);
