@@ -87,8 +87,11 @@ def create(sky: Constellation, args: argparse.Namespace) -> None:
     timed(f"session create, {args.threads} at once", in_parallel(one, together, args.threads))
     file = sky.directory / "sessions.json"
     file.write_text(json.dumps([{"name": it.name, "site": it.site} for it in listed]))
-    for result in timed(f"session create --from, of {len(listed)}", [sky.operate("session", "create", "--from", file, "--app", app, "--json")]):
-        for session, row in zip(listed, result.json()["sessions"], strict=True):
+    result = sky.operate("session", "create", "--from", file, "--app", app, "--json")
+    timed(f"session create --from, of {len(listed)}", [result])
+    for session, row in zip(listed, result.json()["sessions"], strict=True):
+        check(row["result"] != "failed", row["text"])
+        if row["result"] == "done":
             session.id = row["id"]
             sky.sessions.append(session)
     report(f"creating {len(sessions)}", [time.monotonic() - began], 60)

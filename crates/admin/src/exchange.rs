@@ -16,12 +16,11 @@ use statite_protocol::wire::{self, Response};
 
 use super::{Call, Callee, LANE, Operator, OperatorError, Reply};
 
-/// Calls to hosts that are connected, on all sockets together. Large ones share the operator's link.
-const MAX_OUTSTANDING: usize = 128;
-/// With more handshakes at once on one socket, the caller is so slow to read their answers that it dials those hosts again.
-const MAX_DIALLING: usize = 32;
-/// A host that has not answered by then is far away or dead, and no longer counts towards that.
-const DIALLING_FOR: Duration = Duration::from_millis(50);
+/// On all sockets together, the calls that are outstanding. With more, busy machines answer so late that hosts are dialled
+/// again, which makes them busier still.
+const MAX_OUTSTANDING: usize = 256;
+/// A socket with more calls than this gets a thread.
+const FEW_CALLS: usize = 32;
 const PROCESSES_PER_SOCKET: usize = 128;
 const MAX_SOCKETS: usize = 8;
 /// A call that moves this many frames within its time gets that time again. Resending a short call to a silent host
@@ -37,7 +36,6 @@ type Answer = Result<Reply, OperatorError>;
 struct Outstanding {
     /// Where the answer goes.
     at: usize,
-    sent: Instant,
     deadline: Instant,
     /// How many frames its connection had carried when the deadline was set.
     frames: u64,
@@ -65,7 +63,7 @@ impl Operator {
     fn exchange(&mut self, calls: &[(ProcessId, Bytes)]) -> Vec<Answer> {
         let mut sockets = self.share_out(calls);
         thread::scope(|scope| {
-            for socket in sockets.iter_mut().filter(|it| it.waiting.len() > MAX_DIALLING) {
+            for socket in sockets.iter_mut().filter(|it| it.waiting.len() > FEW_CALLS) {
                 scope.spawn(|| socket.make_all_calls());
             }
         });
@@ -97,7 +95,7 @@ impl Operator {
                     .collect(),
                 outstanding: BTreeMap::new(),
                 answers: Vec::new(),
-                most_connected: MAX_OUTSTANDING / count,
+                most_outstanding: MAX_OUTSTANDING / count,
                 timeout,
                 latest,
             }
@@ -138,7 +136,7 @@ struct Socket<'a> {
     waiting: Vec<usize>,
     outstanding: BTreeMap<ProcessId, Outstanding>,
     answers: Vec<(usize, Answer)>,
-    most_connected: usize,
+    most_outstanding: usize,
     timeout: Duration,
     /// No call lasts beyond this.
     latest: Option<Instant>,
@@ -154,17 +152,9 @@ impl Socket<'_> {
 
     /// Makes the calls for which there is room. Returns when to call it again, unless all have ended.
     fn make_calls(&mut self) -> Option<Instant> {
-        let now = Instant::now();
-        let (connected, dialled): (Vec<_>, Vec<_>) =
-            self.outstanding.iter().partition(|(host, _)| self.is_connected(**host));
-        let mut dialling = dialled.iter().filter(|(_, call)| now < call.sent + DIALLING_FOR).count();
-        let mut connected = connected.len();
         for at in std::mem::take(&mut self.waiting) {
             let host = self.calls[at].0;
-            if dialling >= MAX_DIALLING
-                || connected >= self.most_connected
-                || self.outstanding.contains_key(&host)
-            {
+            if self.outstanding.len() >= self.most_outstanding || self.outstanding.contains_key(&host) {
                 self.waiting.push(at);
                 continue;
             }
@@ -172,16 +162,13 @@ impl Socket<'_> {
                 (self.is_connected(host), self.deadline(), self.frames(host));
             match self.send(at) {
                 Ok(()) => {
-                    *if may_repeat { &mut connected } else { &mut dialling } += 1;
-                    self.outstanding
-                        .insert(host, Outstanding { at, sent: now, deadline, frames, may_repeat });
+                    self.outstanding.insert(host, Outstanding { at, deadline, frames, may_repeat });
                 }
                 Err(cause) => self.answers.push((at, Err(OperatorError::Unsendable { host, cause }))),
             }
         }
         self.endpoint.flush();
-        let room_at = (!self.waiting.is_empty()).then_some(now + DIALLING_FOR);
-        self.outstanding.values().map(|call| call.deadline).chain(room_at).min()
+        self.outstanding.values().map(|call| call.deadline).min()
     }
 
     fn receive(&mut self) {
