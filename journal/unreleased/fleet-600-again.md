@@ -68,7 +68,7 @@ We had expected the scheduler to be the cause, since a quarter of the cores' tim
 
 | Problem | Change | Gain |
 |---|---|---|
-| 1,600 idle hosts filled twelve cores, and no session could be created | [O550](bugs/o550-unsigned-hosts-dial-for-ever.md), and X25519 | Eight labs on one machine found this before any other was borrowed |
+| 1,600 idle hosts filled twelve cores, and no session could be created | [O550](../bugs/o550-unsigned-hosts-dial-for-ever.md), and X25519 | Eight labs on one machine found this before any other was borrowed |
 | A process for every host and cell | Only hosts that pass near a site are started | 3,685 for the fleet, from 17,600. 216 for these runs, from 4,800. One run sent 96 packets to hosts that were left out |
 | Every notice went to every machine of the ground | Only to the first, and to its session's | Not measured |
 | A busy machine carried less than `pair_mbit`, so bases held live packets up for 300 ms | Bases slow down while the peer reports a queue | Lost datagrams fell from 230,000 to 5,000. This seems to be what ended the refusals |
