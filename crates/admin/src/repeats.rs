@@ -62,6 +62,7 @@ impl Operator {
                 break;
             }
             let mut survey = self.survey()?;
+            self.pass_over_silent_hosts(&survey);
             let new = NewSession { request: Some(request), claims_name: true, ..describe(self, &survey)? };
             let created = (self.check_name(&mut survey, name, false, |_, _| false))
                 .and_then(|abandoned| self.close_abandoned(&survey, &abandoned))

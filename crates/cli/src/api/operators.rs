@@ -6,6 +6,9 @@ use statite_admin::{Operator, OperatorError};
 use statite_cluster::Cluster;
 use statite_net::Credential;
 
+/// Each may have a connection to every host, so those of a burst are not all kept.
+const MOST_IDLE: usize = 8;
+
 pub struct Operators {
     pub credential: Credential,
     /// The others are forked from it.
@@ -24,7 +27,10 @@ impl Operators {
         let mut operator = idle.map_or_else(|| self.first.lock().fork(), Ok)?;
         operator.reset();
         let result = work(&mut operator);
-        self.idle.lock().push(operator);
+        let mut idle = self.idle.lock();
+        if idle.len() < MOST_IDLE {
+            idle.push(operator);
+        }
         Ok(result)
     }
 }
