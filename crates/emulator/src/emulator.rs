@@ -22,7 +22,9 @@ use crate::sampler::{self};
 use crate::shared::{NatEntry, Shared};
 use crate::trunk::{self, Trunks};
 use crate::worker::Worker;
-use crate::{Addresses, Error, IdleTimes, Lane, PeerTraffic, Record, Rule, RuleId, Settings, TerminalId};
+use crate::{
+    Addressed, Addresses, Error, IdleTimes, Lane, PeerTraffic, Record, Rule, RuleId, Settings, TerminalId,
+};
 
 /// This machine's relay. Dropping it stops its threads and frees its addresses.
 pub struct Emulator {
@@ -65,6 +67,7 @@ impl Emulator {
             stopping: AtomicBool::new(false),
             terminals: settings.terminals.iter().map(|_| NatEntry::default()).collect(),
             gateways,
+            addressed: Addressed::new(hosts, settings.cells),
             settings,
         });
         let mut emulator = Self { shared, threads: Vec::new(), ports: relay_ports.to_vec(), _claim: claim };
@@ -106,6 +109,10 @@ impl Emulator {
 
     pub fn addresses(&self) -> Addresses {
         self.shared.addresses
+    }
+
+    pub fn addressed(&self) -> Addressed {
+        self.shared.addressed.clone()
     }
 
     /// What to bind in order to use one of [`Settings::gateways`]. Many sockets may do so at once.

@@ -17,6 +17,7 @@
 //! This crate must not know what the packets mean.
 
 mod address;
+mod addressed;
 mod clock;
 mod departures;
 mod emulator;
@@ -44,6 +45,7 @@ mod trunk;
 mod worker;
 
 pub use address::{Addresses, Lane, MAX_PROCESSES, Party, TerminalId};
+pub use addressed::Addressed;
 pub use emulator::Emulator;
 pub use error::Error;
 pub use impairment::{Bursts, Impairment, Impairments, LinkOutage};

@@ -18,7 +18,7 @@ use crate::routes::Routes;
 use crate::rule::Rules;
 use crate::train::Train;
 use crate::trunk::Trunks;
-use crate::{Addresses, IdleTimes, Lane, Party, Record, Settings, TerminalId};
+use crate::{Addressed, Addresses, IdleTimes, Lane, Party, Record, Settings, TerminalId};
 
 /// What the relay's threads have in common.
 pub(crate) struct Shared {
@@ -37,6 +37,7 @@ pub(crate) struct Shared {
     pub stopping: AtomicBool,
     pub terminals: Vec<NatEntry>,
     pub gateways: Gateways,
+    pub addressed: Addressed,
 }
 
 /// The relay's NAT entry for one terminal.
@@ -67,6 +68,9 @@ impl Shared {
         let to = self.addresses.endpoint(meta.dst_ip?)?;
         self.machine_of(self.party(to))?;
         self.machine_of(self.party(from)).filter(|&machine| machine == self.settings.this_machine())?;
+        if let Party::Host(process) = self.party(to) {
+            self.addressed.note(process);
+        }
         match self.party(from) {
             Party::Host(_) => Some((from, to)),
             Party::Terminal(terminal) => {

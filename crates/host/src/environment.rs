@@ -58,6 +58,12 @@ pub trait Environment: Send + Sync {
 
     /// A line that an app logged while this host was its source. Called on the copy's thread.
     fn app_log(&self, _session: SessionId, _line: &str) {}
+
+    /// For a machine whose other cells are not in the cluster file. It passes their bookings to `hear`, and returns
+    /// what takes this process's.
+    fn join_other_cells(&self, _hear: crate::BookingSink) -> Option<crate::BookingSink> {
+        None
+    }
 }
 
 /// The real machine, with nothing overridden.

@@ -45,4 +45,4 @@ pub use config::HostConfig;
 pub use environment::{Environment, RealEnvironment};
 pub use error::HostError;
 pub use host::{Host, Stopper};
-pub use siblings::Siblings;
+pub use siblings::{BookingSink, Siblings};

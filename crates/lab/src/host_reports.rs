@@ -105,7 +105,7 @@ impl Watcher for HostReports {
             }
             Report::Explained(id, what) => self.feed.publish(Event::Explained { host, id, what }),
             Report::AppLog(id, line) => self.feed.publish(Event::AppLog { host, id, line }),
-            Report::Listening | Report::DiskFelt => {}
+            Report::Listening | Report::DiskFelt | Report::Bookings(_) | Report::BookingsTaken => {}
         }
     }
 

@@ -24,7 +24,7 @@ use crate::fleet::{Fleet, Layout, Milestone, Place, Rendezvous};
 use crate::host_reports::HostReports;
 use crate::period::Period;
 use crate::report::{Evidence, Report, Share};
-use crate::scenario::{Fault, Scenario, SessionPlan};
+use crate::scenario::{Fault, FleetLayout, Scenario, SessionPlan};
 use crate::sink::Sink;
 use crate::world::World;
 use crate::{preflight, run};
@@ -126,6 +126,7 @@ impl Lab {
         if !rejoins {
             fleet.wait(Probe::lead(&fleet.layout, &scenario))?;
         }
+        probe.iter().for_each(|probe| probe.end_lead(&fleet));
 
         let testbed = Testbed::start(&ClusterSpec {
             scenario: &scenario,
@@ -222,7 +223,7 @@ impl Lab {
     fn gather_evidence(&mut self) -> Result<Evidence, Error> {
         let fleet = self.world.fleet.clone();
         self.world.feed.publish(Event::Stage { stage: Stage::CreatingSessions });
-        let idle = self.world.testbed.hosts.values().map(|host| host.usage()).sum();
+        let idle = self.world.testbed.hosts.all().iter().map(|host| host.usage()).sum();
         let first_client = fleet.place.machines.len();
         let mut terminals = (first_client as u32..).map(TerminalId);
         for ((number, plan), &machine) in
@@ -306,6 +307,11 @@ fn rendezvous_with_fleet(
         }
         return Ok(rendezvous);
     }
+    if scenario.fleet.layout == FleetLayout::CellPerMachine && plans.len() < ground && !place.is_alone() {
+        let problem =
+            format!("{} sessions leave some of {ground} cells empty; list fewer machines", plans.len());
+        return Err(Error::failed("run this scenario here", problem));
+    }
     let layout = Layout::new(place.machines.len(), ground, scenario, sky);
     preflight::check(scenario, plans, &layout, this)?;
     let setup = scenario.lab.setup.unwrap_or_else(|| setup_time(plans, &layout, &place));
@@ -331,7 +337,8 @@ fn setup_time(plans: &[SessionPlan], layout: &Layout, place: &Place) -> Duration
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(4 * plans.len()).clamp(1, 16);
     let gib = plans.iter().map(|plan| f64::from(plan.load.state_mib)).sum::<f64>() / 1024.0;
     let filling = COPIES * gib * SECONDS_PER_GIB / cores as f64;
-    let alone = 0.005 * layout.processes.len() as f64 + 0.02 * plans.len() as f64 + filling;
-    let host_machines = (place.machines.len() - layout.ground).max(1);
+    let alone = 0.005 * layout.process_count() as f64 + 0.02 * plans.len() as f64 + filling;
+    let without_hosts = if layout.has_a_cell_per_machine() { 0 } else { layout.ground };
+    let host_machines = (place.machines.len() - without_hosts).max(1);
     Duration::from_secs_f64(0.5 + alone * (UNEVENNESS / host_machines as f64).min(1.0))
 }

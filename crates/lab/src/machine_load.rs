@@ -68,7 +68,9 @@ impl LoadMeter {
         for session in &world.sessions {
             let Some((id, cell)) = session.home() else { continue };
             let members = world.host_reports.roles(id).members().into_iter();
-            let machines = members.map(|host| world.fleet.layout.machine_of(host.in_cell(cell))).collect();
+            let machines = members
+                .map(|host| world.fleet.layout.machine_of(world.fleet.in_run(host.in_cell(cell))))
+                .collect();
             let changes = self.load.crews.entry(session.number).or_default();
             if changes.last().is_none_or(|(_, known)| *known != machines) {
                 changes.push((at_s, machines));

@@ -32,7 +32,8 @@ pub(crate) fn read(world: &World, peaks: &mut Peaks) -> Second {
     }
     second.latency_ms = latencies.spread_ms();
 
-    let hosts = world.testbed.hosts.values();
+    let started = world.testbed.hosts.all();
+    let hosts = started.iter();
     let usages: Vec<_> = hosts.clone().map(|host| host.usage()).collect();
     second.usage = usages.iter().copied().sum();
     second.usage.file_pool_bytes = hosts.clone().next().map_or(0, |host| host.disk.file_pool_bytes());
@@ -42,7 +43,7 @@ pub(crate) fn read(world: &World, peaks: &mut Peaks) -> Second {
             disk_bytes: (usage.disk_bytes as f64 * with_pooled_files) as u64,
             copies: host.copies(),
         };
-        let peak = peaks.entry(host.id).or_insert(now);
+        let peak = peaks.entry(world.fleet.in_run(host.id)).or_insert(now);
         (peak.disk_bytes, peak.copies) = (peak.disk_bytes.max(now.disk_bytes), peak.copies.max(now.copies));
     }
     second.down = hosts.filter(|host| !host.is_up()).map(|host| host.id.host).collect();

@@ -25,9 +25,18 @@ struct Needs {
 
 impl Needs {
     /// Hosts are spread to even out their load, so a machine's share is proportional to its number of processes.
+    /// A machine with a cell of its own has all the copies of its sessions.
     fn of(scenario: &Scenario, sessions: &[SessionPlan], layout: &Layout, machine: usize) -> Self {
-        let mut needs = Self { memory: layout.processes.len() as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
-        for SessionPlan { load, site, .. } in sessions {
+        let (own, here) = (
+            Vec::from_iter(layout.sessions_on(machine, sessions).map(|(_, plan)| plan)),
+            layout.processes_on(machine).count(),
+        );
+        let (sessions, processes) = match layout.has_a_cell_per_machine() {
+            true => (own.clone(), here),
+            false => (sessions.iter().collect(), layout.process_count()),
+        };
+        let mut needs = Self { memory: processes as u64 * IDLE_HOST_BYTES, logs: 0, bases: 0 };
+        for SessionPlan { load, site, .. } in &sessions {
             let state = load.state_bytes_after(load.active_during(scenario.duration));
             // One copy for each member, and one for a base that is being written.
             needs.memory += (MEMBERS + 1) * state;
@@ -39,10 +48,8 @@ impl Needs {
             let offered = (load.bytes_per_second() * scenario.duration.as_secs_f64()) as u64;
             needs.logs += MEMBERS * offered.min(longest);
         }
-        let part =
-            |all: u64| all / layout.processes.len() as u64 * layout.processes_on(machine).count() as u64;
-        let references: u64 =
-            layout.sessions_on(machine, sessions).map(|(_, plan)| plan.load.state_bytes()).sum();
+        let part = |all: u64| all / processes.max(1) as u64 * here as u64;
+        let references: u64 = own.iter().map(|plan| plan.load.state_bytes()).sum();
         Self { memory: part(needs.memory) + references, logs: part(needs.logs), bases: part(needs.bases) }
     }
 }

@@ -20,7 +20,7 @@ use crate::fleet::Milestone;
 use crate::lifetime::{self, LifetimeRecord};
 use crate::load::SharedChecker;
 use crate::machine_load::LoadMeter;
-use crate::report::Evidence;
+use crate::report::{CellPerMachine, Evidence};
 use crate::scenario::{Fault, Lifetime};
 use crate::timing::WARM_UP_TIMEOUT;
 use crate::world::{Session, World};
@@ -78,7 +78,7 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     }
     evidence.problems.extend(world.testbed.ground.failures());
     world.testbed.stop_hosts();
-    evidence.cpu_s = world.testbed.hosts.values().map(|host| host.usage().cpu_s).sum();
+    evidence.cpu_s = world.testbed.hosts.all().iter().map(|host| host.usage().cpu_s).sum();
     evidence.station_cpu_s = world.testbed.ground.processes.iter().map(|it| it.cpu().as_secs_f64()).sum();
     evidence.cpu_s += world.fleet.earlier_cpu_s();
     evidence.pushed_back =
@@ -86,7 +86,17 @@ pub(crate) fn run(world: &World, injected: &Receiver<Fault>) -> Result<Evidence,
     evidence.declined_at_first =
         world.sessions.iter().filter(|it| it.gauges.declined_at_first.load(Relaxed)).count() as u64;
     evidence.whole_lab_cpu_s = usage::cpu(Pid::this()).as_secs_f64();
-    evidence.cells = world.sessions.iter().filter_map(|it| Some((it.number, it.home()?.1))).collect();
+    evidence.cells = world
+        .sessions
+        .iter()
+        .filter_map(|it| Some((it.number, world.fleet.cell_in_run(it.home()?.1))))
+        .collect();
+    evidence.cell_per_machine = world.fleet.layout.has_a_cell_per_machine().then(|| {
+        let hosts = &world.testbed.hosts;
+        let late = hosts.started_late.lock().iter().map(|&id| world.fleet.in_run(id)).collect();
+        let bookings = hosts.bookings.as_ref().map(|relay| *relay.counts.lock());
+        CellPerMachine::new(hosts.all().len(), late, bookings.unwrap_or_default())
+    });
     let compute = |it: &Session| (it.number, it.gauges.progress.lock().compute_us.clone());
     evidence.compute_us = world.sessions.iter().map(compute).collect();
     evidence.overloads.clone_from(&world.limits.overloads);

@@ -110,7 +110,7 @@ impl World {
                 ..Needs::default()
             },
             salt: seed,
-            cell: self.fleet.layout.cells.get(number as usize).copied(),
+            cell: self.fleet.cell_for(number as usize),
             ..NewSession::new(&plan.name, plan.site, self.bundle.bytes().clone())
         };
         let mut operator = self.operator.lock();

@@ -3,7 +3,7 @@
 //!
 //! A ground machine sends 1 kB every millisecond to a host machine, which forwards it to two more. Each of those syncs
 //! it to disk, and the first answer goes back. [`probe`] sends the traffic, and [`figures`] computes controls from its
-//! latencies.
+//! latencies. A machine that has a cell of its own plays all four parts.
 
 mod figures;
 mod probe;

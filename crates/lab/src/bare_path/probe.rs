@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::thread;
@@ -28,7 +28,12 @@ const MOST_WAITING: usize = 2048;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Dropping it ends its threads.
-pub(crate) struct Probe(Arc<Shared>);
+pub(crate) struct Probe {
+    /// This machine's ends of the paths. The last sends the probes, if any does.
+    nodes: Vec<Arc<Shared>>,
+    /// This machine, if it has a whole path to itself.
+    within: Option<usize>,
+}
 
 struct Shared {
     paths: Vec<Path>,
@@ -45,45 +50,68 @@ struct Shared {
 impl Probe {
     /// How long the probe runs alone, before any host starts.
     pub fn lead(layout: &Layout, scenario: &Scenario) -> Duration {
-        let has_paths = !Path::choose(layout.ground, &layout.busiest).is_empty();
+        let has_paths =
+            layout.has_a_cell_per_machine() || !Path::choose(layout.ground, &layout.busiest).is_empty();
         if has_paths { scenario.fleet.bare_path_lead } else { Duration::ZERO }
     }
 
     /// `None` if the fleet has too few machines for a path.
     pub fn start(fleet: &Fleet, scenario: &Scenario) -> Result<Option<Self>, Error> {
         let (paths, this) = (Path::choose(fleet.layout.ground, &fleet.layout.busiest), fleet.place.this);
-        if paths.is_empty() {
-            return Ok(None);
+        let mut probe = Self { nodes: Vec::new(), within: None };
+        if fleet.layout.has_a_cell_per_machine() {
+            probe.start_within(fleet, scenario).doing("start the bare path")?;
+        } else if !paths.is_empty() {
+            let addresses = fleet.place.probes();
+            let address = fleet.place.listen_at(addresses[this]);
+            let socket =
+                UdpSocket::bind(address).doing(format_args!("listen for the bare path on {address}"))?;
+            probe
+                .start_node(Shared::new(fleet, paths, this, addresses, socket), scenario)
+                .doing("start the bare path")?;
         }
-        let addresses = fleet.place.probes();
-        let address = fleet.place.listen_at(addresses[this]);
-        let socket = UdpSocket::bind(address).doing(format_args!("listen for the bare path on {address}"))?;
-        let (key, began) = (fleet.key_for("bare path"), Instant::now());
-        let (latencies, over) = <_>::default();
-        let probe = Self(Arc::new(Shared { paths, this, addresses, socket, key, began, latencies, over }));
-        probe.start_threads(scenario).doing("start the bare path")?;
-        Ok(Some(probe))
+        Ok((!probe.nodes.is_empty()).then_some(probe))
     }
 
-    fn start_threads(&self, scenario: &Scenario) -> io::Result<()> {
-        let Shared { paths, this, socket, .. } = &*self.0;
+    /// Starts one path whose four ends are all on this machine, as those of its sessions are.
+    fn start_within(&mut self, fleet: &Fleet, scenario: &Scenario) -> io::Result<()> {
+        let sockets =
+            (0..4).map(|_| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))).collect::<io::Result<Vec<_>>>()?;
+        let addresses = sockets.iter().map(UdpSocket::local_addr).collect::<io::Result<Vec<_>>>()?;
+        let paths = vec![Path { ground: 3, source: 2, followers: [0, 1] }];
+        self.within = Some(fleet.place.this);
+        sockets.into_iter().enumerate().try_for_each(|(end, socket)| {
+            self.start_node(Shared::new(fleet, paths.clone(), end, addresses.clone(), socket), scenario)
+        })
+    }
+
+    /// A path within a machine competes with its sessions for the disk, so only the busiest machines keep theirs.
+    pub fn end_lead(&self, fleet: &Fleet) {
+        if self.within.is_some_and(|this| !fleet.layout.busiest.iter().take(PATHS).any(|&it| it == this)) {
+            self.stop();
+        }
+    }
+
+    fn stop(&self) {
+        self.nodes.iter().for_each(|node| node.over.raise());
+    }
+
+    fn start_node(&mut self, node: Shared, scenario: &Scenario) -> io::Result<()> {
+        let node = Arc::new(node);
+        self.nodes.push(node.clone());
+        let Shared { paths, this, socket, .. } = &*node;
         socket.set_read_timeout(Some(LOOK_EVERY))?;
         let (to_sync, waiting) = bounded(MOST_WAITING);
         if paths.iter().any(|path| path.followers.contains(this)) {
             let [logs, _] = scenario.lab.data_parents();
             let file = fs::create_dir_all(&logs).and_then(|()| tempfile::tempfile_in(&logs))?;
             file.write_all_at(&vec![0; FILE_BYTES], 0).and_then(|()| file.sync_all())?;
-            self.spawn("bare-path-sync", move |shared| shared.sync(&file, &waiting))?;
+            node.spawn("bare-path-sync", move |shared| shared.sync(&file, &waiting))?;
         }
         if paths.iter().any(|path| path.ground == *this) {
-            self.spawn("bare-path-out", Shared::offer)?;
+            node.spawn("bare-path-out", Shared::offer)?;
         }
-        self.spawn("bare-path-in", move |shared| shared.receive(&to_sync))
-    }
-
-    fn spawn(&self, name: &str, work: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
-        let shared = self.0.clone();
-        thread::Builder::new().name(name.into()).spawn(move || work(&shared)).map(drop)
+        node.spawn("bare-path-in", move |shared| shared.receive(&to_sync))
     }
 
     /// The records of the paths that begin on this machine. The load ran from `start_s` for `duration_s`.
@@ -94,7 +122,7 @@ impl Probe {
         start_s: f64,
         duration_s: f64,
     ) -> Vec<PathRecord> {
-        let Shared { paths, this, began, latencies, .. } = &*self.0;
+        let Shared { paths, this, began, latencies, .. } = &*self.nodes[self.nodes.len() - 1];
         let number = |since: Duration| since.div_duration_f64(INTERVAL) as usize;
         let idle = 0..number(scenario.fleet.bare_path_lead);
         let [first, last] = [start_s, start_s + duration_s]
@@ -106,7 +134,7 @@ impl Probe {
         own.map(|((&path, latencies), index)| {
             let controls = |numbers| controls(latencies, numbers, scenario.seed.wrapping_add(index));
             PathRecord {
-                path,
+                path: self.within.map_or(path, |it| Path { ground: it, source: it, followers: [it; 2] }),
                 before_load_ms: controls(idle.clone()).map(|(_, ms)| ms).collect(),
                 under_load: controls(first..last).map(|(number, ms)| (time_of(number), ms)).collect(),
             }
@@ -117,11 +145,28 @@ impl Probe {
 
 impl Drop for Probe {
     fn drop(&mut self) {
-        self.0.over.raise();
+        self.stop();
     }
 }
 
 impl Shared {
+    fn new(
+        fleet: &Fleet,
+        paths: Vec<Path>,
+        this: usize,
+        addresses: Vec<SocketAddr>,
+        socket: UdpSocket,
+    ) -> Self {
+        let (key, began) = (fleet.key_for("bare path"), Instant::now());
+        let (latencies, over) = <_>::default();
+        Self { paths, this, addresses, socket, key, began, latencies, over }
+    }
+
+    fn spawn(self: &Arc<Self>, name: &str, work: impl FnOnce(&Self) + Send + 'static) -> io::Result<()> {
+        let shared = self.clone();
+        thread::Builder::new().name(name.into()).spawn(move || work(&shared)).map(drop)
+    }
+
     /// Never waits for an answer. After a stall it sends all that has fallen due.
     fn offer(&self) {
         for number in (0..).take_while(|&number| self.over.sleep_until(self.began + INTERVAL * number)) {

@@ -1,32 +1,32 @@
 //! A cluster on this machine: keys, emulated links, stations, and one process for each host and cell.
 
+mod bookings;
 mod damage;
+mod hosts;
 mod process;
 mod scratch;
 mod stations;
 pub(crate) mod usage;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use statite_admin::Operator;
 use statite_client::ClusterKey;
-use statite_cluster::{Cluster, ClusterFile, write_secret};
+use statite_cluster::{Cluster, ClusterFile};
 use statite_emulator::{self as emulator, Emulator, Lane, Quality, Terminal, TerminalId};
-use statite_host::HostConfig;
-use statite_host::config::Bind;
 use statite_net::{AddressBook, AddressRule};
 use statite_protocol::{HostId, SiteId};
-use statite_sky::{ProcessId, Sky};
+use statite_sky::Sky;
 
+pub use self::bookings::BookingCounts;
+use self::bookings::BookingRelay;
+use self::hosts::Hosts;
 pub(crate) use self::process::HostProcess;
-use self::process::Launch;
 pub(crate) use self::scratch::HostDisk;
 use self::scratch::Scratch;
 pub use self::stations::StationAccess;
@@ -36,8 +36,6 @@ pub use self::usage::Usage;
 use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::error::{Doing, Error};
-use crate::fault_injector::wire::Conditions;
-use crate::feed::open_log;
 use crate::fleet::Fleet;
 use crate::scenario::{LinkQuality, Scenario, millis};
 use crate::timing::START_TIMEOUT;
@@ -48,12 +46,12 @@ pub(crate) struct Testbed {
     pub key: ClusterKey,
     pub cluster: Cluster,
     pub emulator: Emulator,
-    pub hosts: BTreeMap<ProcessId, Arc<HostProcess>>,
+    pub hosts: Arc<Hosts>,
     pub ground: Ground,
     /// Whether hosts keep unsynced writes where a power loss can drop them.
     pub volatile: bool,
     pub cores: Cores,
-    scratch: Scratch,
+    scratch: Arc<Scratch>,
 }
 
 pub(crate) struct ClusterSpec<'a> {
@@ -82,8 +80,9 @@ impl Testbed {
 
         let cores = Cores::reserve(scenario, sky);
         let mut settings = emulation(cluster_spec, &cores);
-        let homes = &cluster_spec.fleet.layout.sessions;
-        let stations = StationPlace::all(scenario, sky, homes, &mut settings.terminals);
+        let Fleet { layout, place, .. } = &*cluster_spec.fleet;
+        let cell = layout.has_a_cell_per_machine().then_some(place.this);
+        let stations = StationPlace::all(scenario, sky, (&layout.sessions, cell), &mut settings.terminals);
         settings.pools = stations.iter().map(|station| station.pool.clone()).collect();
         settings.site_links = stations.iter().map(|station| station.link).collect();
         // The emulator cannot tell a station's own bytes from those of its headsets.
@@ -97,78 +96,30 @@ impl Testbed {
         let mut file = ClusterFile::new(key.authority(), clock.wall_epoch, book, scenario.sky.clone());
         file.mtu = scenario.links.mtu as u16;
         file.services = cluster_spec.services.clone();
+        let scratch = Arc::new(Scratch::new(&scenario.lab, cluster_spec.fleet.run(), place.this)?);
+        let hosts = Arc::new(Hosts::new(cluster_spec, emulator.addresses(), scratch.clone())?);
         let mut testbed = Self {
             clock: *clock,
             key,
             cluster: Cluster::new(file, sky.clone()),
             emulator,
-            hosts: BTreeMap::new(),
+            hosts,
             ground: Ground::default(),
             volatile: scenario.faults.iter().any(|fault| fault.cuts_hosts_power()),
             cores,
-            scratch: Scratch::new(&scenario.lab, cluster_spec.fleet.run(), cluster_spec.fleet.place.this)?,
+            scratch,
         };
 
-        let cluster_path = testbed.scratch.directory().join("cluster.toml");
+        let cluster_path = testbed.scratch.directory().join(Hosts::CLUSTER_FILE);
         testbed.cluster.file.save(&cluster_path).doing("describe the cluster")?;
         fs::create_dir_all(cluster_spec.output)
             .doing(format_args!("make {}", cluster_spec.output.display()))?;
-        for host in cluster_spec.fleet.processes_here() {
-            let process = testbed.prepare(host, &cluster_path, cluster_spec)?;
-            process.start().doing(format_args!("start {}", cluster_spec.program.display()))?;
-            testbed.hosts.insert(host, process);
-        }
-        let deadline = Instant::now() + START_TIMEOUT;
-        if let Some(host) = testbed.hosts.values().find(|host| !host.await_listening(deadline)) {
-            return Err(Error::failed(format_args!("start {}", host.id), host.log_tail()));
+        testbed.hosts.start(cluster_spec.fleet.processes_here())?;
+        if cluster_spec.fleet.layout.has_a_cell_per_machine() {
+            testbed.hosts.start_on_demand(testbed.emulator.addressed())?;
         }
         testbed.ground = Ground::start(stations, &testbed, cluster_spec)?;
         Ok(testbed)
-    }
-
-    fn prepare(
-        &self,
-        host: ProcessId,
-        cluster: &Path,
-        cluster_spec: &ClusterSpec,
-    ) -> Result<Arc<HostProcess>, Error> {
-        let file = |extension| self.scratch.directory().join(format!("host-{}.{extension}", host.number()));
-        let (addresses, traits) = (self.emulator.addresses(), cluster_spec.sky.traits(host.host));
-        let [live, bulk] = Lane::ALL.map(|lane| addresses.bind_host(host, lane));
-        let (disk, bind) = (self.scratch.disk(host), Bind { live, bulk, metrics: None });
-        let mut config = HostConfig {
-            log_directory: disk.log.clone(),
-            base_directory: disk.bases.clone(),
-            cell: host.cell.0,
-            secrets: cluster_spec.secrets.to_owned(),
-            share_file_pool: true,
-            release_mib_s: cluster_spec.scenario.lab.release_mib_s,
-            engine: traits.engine.to_string().parse().doing("choose an engine")?,
-            limits: cluster_spec.scenario.hosts.limits,
-            protocol: cluster_spec.scenario.hosts.protocol.clone(),
-            ..HostConfig::new(host.host.0, cluster.to_owned(), file("key"), self.scratch.directory(), bind)
-        };
-        config.file_pool_mib = cluster_spec.scenario.lab.file_pool_mib.unwrap_or(config.file_pool_mib);
-        write_secret(&config.credentials, &self.key.host(host)).doing("give a host its key")?;
-        config.save(&file("toml")).doing("configure a host")?;
-
-        let output = cluster_spec.output.join(format!("{}.log", host.number()));
-        open_log(&output, cluster_spec.fleet.missed.is_some())
-            .doing(format_args!("write {}", output.display()))?;
-        let launch = Launch {
-            program: cluster_spec.program.to_owned(),
-            config: file("toml"),
-            output,
-            process_group: self.scratch.process_group(),
-            volatile: self.volatile,
-            watcher: cluster_spec.fleet.clone(),
-        };
-        let least_turn_time = cluster_spec.scenario.hosts.least_turn_time(host.host);
-        let cores = cluster_spec.scenario.hosts.cores(host.host);
-        let calibrated = cluster_spec.scenario.hosts.calibrated;
-        let conditions =
-            Conditions { speed: traits.speed, calibrated, least_turn_time, cores, ..Conditions::default() };
-        Ok(HostProcess::new(host, disk, conditions, launch))
     }
 
     pub fn operator(&self, wire: TerminalId) -> Result<Operator, Error> {
@@ -178,8 +129,9 @@ impl Testbed {
 
     pub fn stop_hosts(&self) {
         self.ground.processes.iter().for_each(|station| station.signal(Signal::SIGKILL));
-        self.hosts.values().for_each(|host| host.signal(Signal::SIGKILL));
-        self.hosts.values().for_each(|host| _ = host.await_death(START_TIMEOUT));
+        self.hosts.start_no_more();
+        self.hosts.all().iter().for_each(|host| host.signal(Signal::SIGKILL));
+        self.hosts.all().iter().for_each(|host| _ = host.await_death(START_TIMEOUT));
     }
 }
 
@@ -197,7 +149,7 @@ fn emulation(
     let trunks = || emulator::Fleet {
         machines: fleet.place.machines.clone(),
         this: fleet.place.this,
-        host_machines: fleet.layout.processes.clone(),
+        host_machines: fleet.homes_of_processes(),
         datagram_bytes: scenario.fleet.datagram_bytes,
         linger: millis(scenario.fleet.linger_ms),
         pair_bytes_per_second: (scenario.fleet.pair_mbit * 1e6 / 8.0) as u64,

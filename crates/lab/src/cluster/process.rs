@@ -19,6 +19,7 @@ use parking_lot::{Condvar, Mutex};
 use statite_protocol::{Notice, SessionId};
 use statite_sky::ProcessId;
 
+use super::BookingRelay;
 use super::scratch::HostDisk;
 use super::usage::{self, Usage};
 use crate::fault_injector::wire::{self, Conditions, Order, Report, Setup};
@@ -33,6 +34,7 @@ pub(crate) struct Launch {
     pub process_group: i32,
     pub volatile: bool,
     pub watcher: Arc<dyn Watcher>,
+    pub bookings: Option<Arc<BookingRelay>>,
 }
 
 pub(crate) struct HostProcess {
@@ -82,7 +84,7 @@ impl HostProcess {
 
     /// Does nothing if it runs already.
     pub fn start(self: &Arc<Self>) -> io::Result<()> {
-        let Launch { program, config, output, process_group, volatile, watcher } = &self.launch;
+        let Launch { program, config, output, process_group, volatile, watcher, bookings } = &self.launch;
         let mut state = self.state.lock();
         if state.running.is_some() {
             return Ok(());
@@ -92,7 +94,12 @@ impl HostProcess {
         orders.set_write_timeout(Some(Duration::from_millis(100)))?;
         wire::send(
             &orders,
-            &Setup { volatile: *volatile, conditions: state.conditions, traps: watcher.traps() },
+            &Setup {
+                volatile: *volatile,
+                conditions: state.conditions,
+                traps: watcher.traps(),
+                relays_bookings: bookings.is_some(),
+            },
         )?;
         let reports = BufReader::new(orders.try_clone()?);
         let output = File::options().create(true).append(true).open(output)?;
@@ -119,7 +126,7 @@ impl HostProcess {
         Ok(())
     }
 
-    fn watch(&self, mut child: Child, mut reports: BufReader<UnixStream>) {
+    fn watch(self: &Arc<Self>, mut child: Child, mut reports: BufReader<UnixStream>) {
         while let Some(report) = wire::receive(&mut reports) {
             match report {
                 Report::Listening => {
@@ -130,6 +137,10 @@ impl HostProcess {
                 Report::Notice(session, ref notice) => {
                     self.state.lock().running.iter_mut().for_each(|running| running.note(session, notice));
                 }
+                Report::Bookings(ref bookings) => {
+                    self.launch.bookings.iter().for_each(|it| it.tell(self, bookings))
+                }
+                Report::BookingsTaken => self.launch.bookings.iter().for_each(|it| it.taken_by(self.id.host)),
                 _ => {}
             }
             self.launch.watcher.report(self.id, report);

@@ -10,14 +10,14 @@ pub(crate) mod wire;
 use std::io::{self, BufReader};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::{Signal, raise};
 use parking_lot::{Condvar, Mutex};
 use statite_admin::FeedEvent;
-use statite_host::Environment;
+use statite_host::{BookingSink, Environment};
 use statite_protocol::{Notice, SessionId};
 use statite_store::Disk;
 
@@ -38,6 +38,8 @@ pub struct FaultInjector {
     processor: Option<SharedProcessor>,
     traps: Mutex<Vec<Trap>>,
     disarmed: Condvar,
+    relays_bookings: bool,
+    hear_bookings: OnceLock<BookingSink>,
 }
 
 /// The socket on which the injector reports to the lab.
@@ -56,7 +58,7 @@ impl FaultInjector {
     pub fn attach() -> io::Result<Arc<Self>> {
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         let mut orders = BufReader::new(socket.try_clone()?);
-        let Setup { volatile, conditions, traps } =
+        let Setup { volatile, conditions, traps, relays_bookings } =
             wire::receive(&mut orders).ok_or_else(|| io::Error::other("no lab is at standard input"))?;
         let line = Arc::new(LabSocket(Mutex::new(socket)));
         let reporter = line.clone();
@@ -64,8 +66,16 @@ impl FaultInjector {
         disk.set(&conditions);
         let processor = conditions.cores.map(SharedProcessor::new);
         let (conditions, traps) = (Mutex::new(conditions), Mutex::new(traps));
-        let fault_injector =
-            Arc::new(Self { line, disk, conditions, processor, traps, disarmed: Condvar::new() });
+        let fault_injector = Arc::new(Self {
+            line,
+            disk,
+            conditions,
+            processor,
+            traps,
+            disarmed: Condvar::new(),
+            relays_bookings,
+            hear_bookings: OnceLock::new(),
+        });
 
         let injector = fault_injector.clone();
         thread::Builder::new().name("fault-injector".into()).spawn(move || {
@@ -94,6 +104,12 @@ impl FaultInjector {
                 self.disarmed.notify_all();
             }
             Order::LosePower => self.disk.lose_power(die),
+            Order::Bookings(bookings) => {
+                if let Some(hear) = self.hear_bookings.get() {
+                    hear(bookings);
+                }
+                self.line.report(&Report::BookingsTaken);
+            }
         }
     }
 }
@@ -162,6 +178,12 @@ impl Environment for FaultInjector {
 
     fn explain(&self, session: SessionId, what: &FeedEvent) {
         self.line.report(&Report::Explained(session, what.clone()));
+    }
+
+    fn join_other_cells(&self, hear: BookingSink) -> Option<BookingSink> {
+        let line = self.relays_bookings.then(|| self.line.clone())?;
+        self.hear_bookings.get_or_init(|| hear);
+        Some(Box::new(move |bookings| line.report(&Report::Bookings(bookings))))
     }
 
     fn app_log(&self, session: SessionId, line: &str) {

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use statite_admin::FeedEvent;
 use statite_protocol::{Notice, SessionId};
+use statite_sky::Booking;
 
 use crate::scenario::Phase;
 
@@ -19,6 +20,8 @@ pub(crate) struct Setup {
     pub volatile: bool,
     pub conditions: Conditions,
     pub traps: Vec<Trap>,
+    /// The lab carries bookings to and from the host's cells on other machines.
+    pub relays_bookings: bool,
 }
 
 /// The emulated machine's condition. It persists across the host's restarts.
@@ -53,6 +56,8 @@ pub(crate) enum Order {
     /// Also releases a host that the trap is blocking.
     Disarm(TrapId),
     LosePower,
+    /// What the host's other cells have booked.
+    Bookings(Vec<Booking>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +70,10 @@ pub(crate) enum Report {
     DiskFelt,
     Explained(SessionId, FeedEvent),
     AppLog(SessionId, String),
+    /// For the host's other cells.
+    Bookings(Vec<Booking>),
+    /// The answer to [`Order::Bookings`].
+    BookingsTaken,
 }
 
 pub(crate) fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {

@@ -28,7 +28,7 @@ impl Drop for Hold<'_> {
     fn drop(&mut self) {
         let world = &self.fault_runner.world;
         world.host_reports.traps.lock().retain(|(trap, _)| trap.id != self.trap);
-        world.testbed.hosts.values().for_each(|host| host.order(&Order::Disarm(self.trap)));
+        world.testbed.hosts.all().iter().for_each(|host| host.order(&Order::Disarm(self.trap)));
     }
 }
 
@@ -76,7 +76,7 @@ impl FaultRunner<'_> {
         let (trap, (sender, trap_hit)) = (Trap { id, session, phase }, bounded(1));
         let hold = Hold { fault_runner: self, trap: id };
         self.world.host_reports.traps.lock().push((trap, sender));
-        self.world.testbed.hosts.values().for_each(|host| host.order(&Order::Arm(trap)));
+        self.world.testbed.hosts.all().iter().for_each(|host| host.order(&Order::Arm(trap)));
         while !self.over.is_raised() {
             if let Ok(trap_hit) = trap_hit.recv_timeout(LOOK_EVERY) {
                 return Some((trap_hit, hold));

@@ -55,7 +55,7 @@ pub(super) fn damage<'a>(
 impl FaultRunner<'_> {
     pub(super) fn processes(&self, victim: &Victim) -> Vec<Arc<HostProcess>> {
         let Victim::Hosts(hosts) = victim else { return Vec::new() };
-        hosts.iter().filter_map(|host| self.world.testbed.hosts.get(host).cloned()).collect()
+        hosts.iter().filter_map(|host| self.world.testbed.hosts.get(host)).collect()
     }
 
     /// Whether the victim is on this machine. A packet fault or an operator's request applies on any machine.
@@ -185,7 +185,16 @@ impl FaultRunner<'_> {
         let mut operator = self.world.operator.lock();
         let Victim::Hosts(hosts) = &active.aim.victim else { return Ok(()) };
         let up = hosts.iter().filter(|host| self.world.testbed.hosts.get(host).is_none_or(|it| it.is_up()));
-        operator.drain_each(&up.copied().collect::<Vec<_>>(), draining).map_err(|error| error.to_string())
+        let told = operator.drain_each(&up.copied().collect::<Vec<_>>(), draining);
+        // A fault counts if it took effect on any machine, but a drain must take effect in every cell.
+        if let Err(error) = &told
+            && self.world.fleet.layout.has_a_cell_per_machine()
+        {
+            let problem =
+                format!("machine {} could not start or end a drain: {error}", self.world.fleet.place.this);
+            self.world.host_reports.crashes.lock().push(problem);
+        }
+        told.map_err(|error| error.to_string())
     }
 
     fn rule(&self, kind: Kind, aim: &Aim) -> Option<Rule> {

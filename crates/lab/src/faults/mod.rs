@@ -170,8 +170,8 @@ impl<'a> FaultRunner<'a> {
         match aimed {
             Ok((aim, hold)) => {
                 let resolved = ResolvedFault { number, fault: fault.clone(), aim, seed: random.random() };
-                // Operator requests need not go to other machines, since this one's operator can reach every host.
-                if !fault.kind.is_planned() {
+                // Operator requests need not go to other machines, if this one's operator can reach every cell.
+                if !fault.kind.is_planned() || self.world.fleet.layout.has_a_cell_per_machine() {
                     self.world.fleet.broadcast_fault(resolved.clone());
                 }
                 self.run_and_record(&resolved, hold);
@@ -201,6 +201,12 @@ impl<'a> FaultRunner<'a> {
         let (clock, feed) = (self.world.testbed.clock, &self.world.feed);
         let (&ResolvedFault { number, ref fault, ref aim, .. }, random) =
             (resolved, &mut SmallRng::seed_from_u64(resolved.seed));
+        if let Victim::Hosts(hosts) = &aim.victim
+            && self.world.fleet.layout.has_a_cell_per_machine()
+        {
+            // A process that was started later would have missed the fault.
+            hosts.iter().for_each(|&host| _ = self.world.testbed.hosts.start_if_absent(host));
+        }
         if fault.kind == (Kind::Kill { disk: DiskAfterKill::Older }) {
             self.age_disks(aim)?;
         }

@@ -2,6 +2,8 @@
 //!
 //! The first few machines are the ground machines, which run clients, checkers and sinks. The rest run the host
 //! processes. Each process is placed separately, so a host's cells may all be on different machines.
+//!
+//! With [one cell for each machine](FleetLayout::CellPerMachine), all are ground machines, and cell `n` is on machine `n`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,7 +14,8 @@ use statite_protocol::{HostId, SiteId};
 use statite_sky::forecast::Placement;
 use statite_sky::{CellId, ProcessId, Sky};
 
-use crate::scenario::{ClientPath, Scenario, SessionPlan, Stations};
+use super::cell_per_machine;
+use crate::scenario::{ClientPath, FleetLayout, Scenario, SessionPlan, Stations};
 use crate::sizing;
 
 /// The sky is sampled in steps of this much orbit time, or in longer steps if that would take more than [`MOST_STEPS`].
@@ -32,8 +35,10 @@ pub(crate) struct Layout {
     pub ground: usize,
     /// How many processes each cell has.
     hosts: u32,
-    /// By [`ProcessId::index`].
-    pub processes: Vec<usize>,
+    /// By [`ProcessId::index`]. Empty with one cell for each machine.
+    processes: Vec<usize>,
+    /// With one cell for each machine: by machine, the hosts whose processes are started before any session.
+    foreseen: Vec<BTreeSet<HostId>>,
     /// By session.
     pub sessions: Vec<usize>,
     /// By session, the cell that the layout assumes. Empty on one machine, where the operator chooses.
@@ -64,7 +69,9 @@ struct Expected {
 
 impl Layout {
     pub fn new(machines: usize, ground: usize, scenario: &Scenario, sky: &Sky) -> Self {
-        if machines == 1 {
+        if scenario.fleet.layout == FleetLayout::CellPerMachine {
+            Self::cell_per_machine(machines, scenario, sky)
+        } else if machines == 1 {
             Self::alone(scenario, sky)
         } else {
             LoadForecast::of(scenario, sky).lay_out(machines, ground)
@@ -79,9 +86,53 @@ impl Layout {
             ground: 1,
             hosts,
             processes,
+            foreseen: Vec::new(),
             sessions: vec![0; sessions],
             cells: Vec::new(),
             busiest: Vec::new(),
+        }
+    }
+
+    pub fn cell_per_machine(machines: usize, scenario: &Scenario, sky: &Sky) -> Self {
+        let plans = scenario.session_plans(sky);
+        let sessions = cell_per_machine::share_sessions(&plans, machines);
+        let (mut foreseen, mut works) = (vec![BTreeSet::new(); machines], vec![0.0; machines]);
+        let mut by_site = BTreeMap::new();
+        for (plan, &machine) in plans.iter().zip(&sessions) {
+            let hosts = by_site
+                .entry(plan.site)
+                .or_insert_with(|| cell_per_machine::likely_hosts(scenario, sky, plan.site));
+            foreseen[machine].extend(&*hosts);
+            works[machine] += work(plan);
+        }
+        let mut busiest: Vec<_> = (0..machines).collect();
+        busiest.sort_by(|&a, &b| works[b].total_cmp(&works[a]));
+        Self {
+            ground: machines,
+            hosts: sky.host_count(),
+            processes: Vec::new(),
+            foreseen,
+            cells: sessions.iter().map(|&machine| CellId(machine as u16)).collect(),
+            sessions,
+            busiest,
+        }
+    }
+
+    pub fn has_a_cell_per_machine(&self) -> bool {
+        !self.foreseen.is_empty()
+    }
+
+    /// How many processes are started before any session, on all machines.
+    pub fn process_count(&self) -> usize {
+        self.processes.len() + self.foreseen.iter().map(BTreeSet::len).sum::<usize>()
+    }
+
+    /// By [`ProcessId::index`], the machine of each process that `machine` has an address for.
+    pub fn homes_seen_from(&self, machine: usize) -> Vec<usize> {
+        if self.has_a_cell_per_machine() {
+            vec![machine; self.hosts as usize]
+        } else {
+            self.processes.clone()
         }
     }
 
@@ -96,11 +147,21 @@ impl Layout {
 
     pub fn processes_on(&self, machine: usize) -> impl Iterator<Item = ProcessId> {
         let here = self.processes.iter().enumerate().filter(move |&(_, &home)| home == machine);
-        here.map(|(index, _)| ProcessId::at_index(index, self.hosts))
+        let own_cell = self
+            .foreseen
+            .get(machine)
+            .into_iter()
+            .flatten()
+            .map(move |host| host.in_cell(CellId(machine as u16)));
+        here.map(|(index, _)| ProcessId::at_index(index, self.hosts)).chain(own_cell)
     }
 
     pub fn machine_of(&self, process: ProcessId) -> usize {
-        self.processes[process.index(self.hosts)]
+        if self.has_a_cell_per_machine() {
+            process.cell.0.into()
+        } else {
+            self.processes[process.index(self.hosts)]
+        }
     }
 }
 
@@ -191,6 +252,7 @@ impl LoadForecast {
             hosts: self.hosts,
             busiest: self.busiest(ground..machines, &processes),
             processes,
+            foreseen: Vec::new(),
             sessions: self.spread_sessions(ground),
             cells: self.cells.clone(),
         }
@@ -262,7 +324,7 @@ impl LoadForecast {
 }
 
 /// Roughly the cores that a session takes wherever it is run or checked.
-fn work(plan: &SessionPlan) -> f64 {
+pub(super) fn work(plan: &SessionPlan) -> f64 {
     const HANDLING_US: f64 = 20.0;
     plan.load.input_rate() * (plan.load.compute_us + HANDLING_US) / 1e6
 }

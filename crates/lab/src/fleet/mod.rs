@@ -5,9 +5,13 @@
 //! it resolves for the others to apply. None of that is on a session's data path, so a machine that dies takes only its
 //! hosts with it, and can [`rejoin`].
 //!
+//! With one cell for each machine, no packet goes between machines. Each is then a whole cluster, in which its own cell
+//! is the first and only one. So the number of cells is limited neither by addresses nor by stations' connections.
+//!
 //! A run on one machine is a fleet of one, which opens no connection and passes every milestone at once.
 
 mod acceptor;
+mod cell_per_machine;
 mod connection;
 mod layout;
 mod rejoin;
@@ -141,7 +145,27 @@ impl Fleet {
     }
 
     pub fn processes_here(&self) -> impl Iterator<Item = ProcessId> {
-        self.layout.processes_on(self.place.this)
+        let as_known_here =
+            |it: ProcessId| if self.layout.has_a_cell_per_machine() { it.host.into() } else { it };
+        self.layout.processes_on(self.place.this).map(as_known_here)
+    }
+
+    pub fn homes_of_processes(&self) -> Vec<usize> {
+        self.layout.homes_seen_from(self.place.this)
+    }
+
+    /// The cell in which to create a session. `None` leaves it to the operator.
+    pub fn cell_for(&self, session: usize) -> Option<CellId> {
+        self.layout.cells.get(session).copied().filter(|_| !self.layout.has_a_cell_per_machine())
+    }
+
+    /// The number that the layout and the report have for a cell of this machine's cluster.
+    pub fn cell_in_run(&self, cell: CellId) -> CellId {
+        if self.layout.has_a_cell_per_machine() { CellId(self.place.this as u16) } else { cell }
+    }
+
+    pub fn in_run(&self, process: ProcessId) -> ProcessId {
+        process.host.in_cell(self.cell_in_run(process.cell))
     }
 
     /// An identifier that is unique to this run.
@@ -265,6 +289,8 @@ impl Fleet {
             Message::Passed(..) | Message::Stop { .. } => (everyone, true),
             Message::Strike(_) => (everyone, false),
             Message::Created { .. } => (self.layout.ground, true),
+            // The session's own machine has heard it already, and the first needs it to aim faults.
+            Message::Heard { .. } if self.layout.has_a_cell_per_machine() => (1, false),
             Message::Heard { .. } => (self.layout.ground, false),
             Message::Hello { .. } | Message::Welcome { .. } | Message::Refused { .. } => return,
         };
@@ -307,16 +333,24 @@ impl Fleet {
     }
 
     /// Handles a closed connection. Once the load has started a host machine may die. Losing a ground machine stops the
-    /// run.
+    /// run, unless the other cells can do without it.
     fn lost(&self, machine: usize, error: &std::io::Error) {
         let state = self.state.lock();
         let done = state.reached.get(&Milestone::Drained).is_some_and(|done| done.contains(&machine));
         let expendable =
             machine >= self.layout.ground && state.passed.contains_key(&Milestone::SessionsAnswering);
         let harmless = done || expendable || state.passed.contains_key(&Milestone::Drained);
+        let is_under_way = state.passed.contains_key(&Milestone::SessionsAnswering);
         drop(state);
         if harmless {
             return;
+        }
+        if is_under_way && self.is_first() && self.layout.has_a_cell_per_machine() {
+            // The run has failed, but the other cells' figures are still worth having.
+            let problem =
+                format!("machine {machine} was lost at {:.1} s: {error}", self.clock.now().as_secs_f64());
+            self.host_reports.crashes.lock().push(problem);
+            return self.route(machine, Message::Reached(Milestone::Drained, Duration::ZERO));
         }
         let stop = Message::Stop { why: format!("machine {machine}: {error}") };
         if self.is_first() { self.route(0, stop) } else { self.handle(stop) }

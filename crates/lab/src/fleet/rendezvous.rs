@@ -16,7 +16,7 @@ use super::secure::{Secret, Side};
 use super::{Layout, Missed};
 use crate::clock::Clock;
 use crate::error::{Doing, Error};
-use crate::scenario::Scenario;
+use crate::scenario::{FleetLayout, Scenario};
 
 /// How far apart the machines may be started.
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -74,7 +74,7 @@ impl Place {
                 return Ok(1);
             }
             "it declares outages of machines; give --machines, or `--set fleet.outages=[]`".into()
-        } else if ground >= machines {
+        } else if scenario.fleet.layout == FleetLayout::Spread && ground >= machines {
             format!(
                 "{ground} of {machines} machines would be ground machines, leaving none for hosts; lower `fleet.ground_machines`"
             )
@@ -94,7 +94,7 @@ impl Place {
         SocketAddr::new(own.ip(), if self.is_alone() { 0 } else { own.port() + 1 })
     }
 
-    /// Where each machine listens for the bare path.
+    /// Where each machine listens for the bare path, or with a cell of its own for the other cells' bookings.
     pub(crate) fn probes(&self) -> Vec<SocketAddr> {
         self.machines.iter().map(|machine| SocketAddr::new(machine.ip(), machine.port() + 2)).collect()
     }

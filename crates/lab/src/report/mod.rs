@@ -2,6 +2,7 @@
 
 mod compute;
 mod expectations;
+mod layout;
 mod lifetimes;
 mod overloads;
 mod saturation;
@@ -23,6 +24,7 @@ use statite_protocol::SiteId;
 use statite_sky::{CellId, ProcessId, Sky};
 
 pub use self::compute::Compute;
+pub use self::layout::CellPerMachine;
 pub use self::lifetimes::{Lifetimes, Reclaimed};
 pub use self::overloads::OverloadReport;
 pub use self::saturation::{Cause, Saturated, Saturation};
@@ -30,6 +32,7 @@ pub use self::sections::{Faults, HostUsage, LabHealth, Link, Network};
 use self::sections::{disk_mib_per_copy, ratio};
 pub use self::share::Share;
 pub use crate::bare_path::{BarePath, PathFigures, PathRecord};
+pub use crate::cluster::BookingCounts;
 use crate::faults::FaultRecord;
 use crate::lifetime::LifetimeRecord;
 pub use crate::machine_load::{MachineLoad, MachineSecond};
@@ -91,6 +94,8 @@ pub struct Evidence {
     /// Empty on one machine.
     #[serde(default)]
     pub machine_loads: Vec<MachineLoad>,
+    #[serde(default)]
+    pub cell_per_machine: Option<CellPerMachine>,
     /// What went wrong that no checker can see, such as a host that crashed.
     pub problems: Vec<String>,
 }
@@ -129,6 +134,9 @@ pub struct Report {
     pub hosts: u32,
     pub cells: u16,
     pub sessions_by_cell: Vec<usize>,
+    /// If the run had that layout.
+    #[serde(default)]
+    pub cell_per_machine: Option<CellPerMachine>,
     pub sites: u32,
     pub sessions: u32,
     pub state_mib: u32,
@@ -186,6 +194,8 @@ impl Report {
         let names = sky.sites().filter_map(|site| sky.site_name(site)).map(str::to_owned);
         let state_mib = plans.iter().map(|plan| plan.load.state_mib);
         let bare_path = BarePath::of(&evidence.bare_paths, &evidence.faults);
+        let cells =
+            if evidence.cell_per_machine.is_some() { evidence.machines as u16 } else { scenario.hosts.cells };
 
         let mut report = Self {
             passed: false,
@@ -199,8 +209,9 @@ impl Report {
             duration_s: evidence.duration_s,
             machines: evidence.machines,
             hosts: sky.host_count(),
-            cells: scenario.hosts.cells,
-            sessions_by_cell: CellId::all(scenario.hosts.cells)
+            cells,
+            cell_per_machine: evidence.cell_per_machine.clone(),
+            sessions_by_cell: CellId::all(cells)
                 .map(|cell| evidence.cells.values().filter(|&&it| it == cell).count())
                 .collect(),
             sites: sky.site_count(),

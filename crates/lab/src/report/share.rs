@@ -106,6 +106,9 @@ impl Evidence {
         self.lifetimes.extend(other.lifetimes);
         self.idle = [self.idle, other.idle].into_iter().sum();
         self.cells.extend(other.cells);
+        if let Some((ours, theirs)) = self.cell_per_machine.as_mut().zip(other.cell_per_machine) {
+            ours.absorb(theirs);
+        }
         self.load_lateness.merge(&other.load_lateness);
         self.lab_threads.merge(other.lab_threads);
         for problem in other.problems {

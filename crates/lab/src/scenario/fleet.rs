@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct FleetSettings {
+    pub layout: FleetLayout,
     /// How many machines, from the start of the list, run clients, checkers and sinks instead of
     /// hosts. The default is a quarter of them, rounded up.
     pub ground_machines: Option<usize>,
@@ -29,9 +30,24 @@ pub struct FleetSettings {
     pub outages: Vec<Outage>,
 }
 
+/// Who runs on which machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum FleetLayout {
+    /// Some machines run the clients, and the hosts' processes are spread over the others.
+    #[default]
+    Spread,
+    // The real network then adds nothing to the pause. It is not the default, because it shows neither contention within
+    // a satellite nor a machine's loss. Choose it to measure handovers at full scale. See journal/cell-per-machine.md.
+    /// Each machine has a cell of its own, with a few sessions and their clients, stations and hosts. Machines share only
+    /// the links and their bookings.
+    CellPerMachine,
+}
+
 impl Default for FleetSettings {
     fn default() -> Self {
         Self {
+            layout: FleetLayout::default(),
             ground_machines: None,
             datagram_bytes: 59_000,
             linger_ms: 0.5,
@@ -45,7 +61,10 @@ impl Default for FleetSettings {
 
 impl FleetSettings {
     pub(crate) fn ground_among(&self, machines: usize) -> usize {
-        self.ground_machines.unwrap_or(machines.div_ceil(4))
+        match self.layout {
+            FleetLayout::Spread => self.ground_machines.unwrap_or(machines.div_ceil(4)),
+            FleetLayout::CellPerMachine => machines,
+        }
     }
 }
 

@@ -10,8 +10,8 @@ use statite_sky::{HostId, Sky};
 
 use super::mistake::Mistake;
 use super::{
-    Cells, ClientPath, Direction, DiskAfterKill, Fault, Kind, Lifetime, LinkDown, LinkQuality, Load, Peers,
-    Role, Scenario, SessionPlan, Stations, Target, Uneven,
+    Cells, ClientPath, Direction, DiskAfterKill, Fault, FleetLayout, Kind, Lifetime, LinkDown, LinkQuality,
+    Load, Peers, Role, Scenario, SessionPlan, Stations, Target, Uneven,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -76,6 +76,33 @@ impl Scenario {
         let plans = self.session_plans(&sky);
         for (i, fault) in self.faults.iter().enumerate() {
             fault.validate(&sky, self, &plans).map_err(|mistake| mistake.under(format!("faults[{i}]")))?;
+        }
+        match self.fleet.layout {
+            FleetLayout::Spread => Ok(()),
+            FleetLayout::CellPerMachine => self.validate_cell_per_machine(),
+        }
+    }
+
+    fn validate_cell_per_machine(&self) -> Checked {
+        let refuse = |is_asked: bool, key: &str, why: &str| {
+            require(
+                !is_asked,
+                key,
+                format!(
+                    "with one cell for each machine, {why}; leave this out, or use `fleet.layout = \"spread\"`"
+                ),
+            )
+        };
+        refuse(self.hosts.cells != 1, "hosts.cells", "the number of machines sets the number of cells")?;
+        refuse(self.fleet.ground_machines.is_some(), "fleet.ground_machines", "every machine runs clients")?;
+        let why = "an outage would take whole sessions with their checkers";
+        refuse(!self.fleet.outages.is_empty(), "fleet.outages", why)?;
+        for (i, fault) in self.faults.iter().enumerate() {
+            let (key, target) = (format!("faults[{i}]"), fault.target());
+            refuse(fault.cell != Cells::All, &format!("{key}.cell"), "a fault reaches a host in every cell")?;
+            let is_on_the_ground = target.is_station() || target == Target::Role(Role::SiteLink);
+            refuse(is_on_the_ground, &key, "a site's stations are not shared by its sessions")?;
+            refuse(matches!(fault.kind, Kind::Move { .. }), &key, "no operator reaches every session")?;
         }
         Ok(())
     }

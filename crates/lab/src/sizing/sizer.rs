@@ -105,7 +105,7 @@ impl Sizer<'_> {
         }
         let fullest_by_minute = self.fullest_by_minute(&with_hosts);
         let with_hosts: Vec<Use> = with_hosts.into_iter().flat_map(|(_, steps)| steps).collect();
-        let programs_mib = layout.processes.len() as f64 * costs::PROGRAM_MIB;
+        let programs_mib = layout.process_count() as f64 * costs::PROGRAM_MIB;
         Run {
             mean_memory_mib: run.mean_memory_mib + programs_mib,
             peak_memory_mib: run.peak_memory_mib + programs_mib,

@@ -1,4 +1,4 @@
-//! Which stations a run has, and where each of them runs. Every machine computes the same answer.
+//! Which stations a run has, and where each of them runs. Machines that share cells compute the same answer.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -29,15 +29,26 @@ pub(crate) struct StationPlace {
 }
 
 impl StationPlace {
-    /// Appends the stations' terminals to `terminals`. `homes` has each session's machine.
+    /// Appends the stations' terminals to `terminals`. `homes` has each session's machine. If that `cell` is a machine's
+    /// own, the stations are only that cell's, at the sites of its sessions.
     ///
     /// A session can run in a station's process only if its machine's lab has one of the site's stations. So a site has
     /// more than `per_site` if that takes more. Separate stations are numbered first.
-    pub fn all(scenario: &Scenario, sky: &Sky, homes: &[usize], terminals: &mut Vec<Terminal>) -> Vec<Self> {
+    pub fn all(
+        scenario: &Scenario,
+        sky: &Sky,
+        (homes, cell): (&[usize], Option<usize>),
+        terminals: &mut Vec<Terminal>,
+    ) -> Vec<Self> {
         let (plans, per_site) = (scenario.session_plans(sky), scenario.stations.per_site as usize);
         let mut places = Vec::new();
         for site in sky.sites() {
-            let sessions = (0..plans.len()).filter(|&number| plans[number].site == site);
+            let sessions = (0..plans.len()).filter(|&number| {
+                plans[number].site == site && cell.is_none_or(|machine| homes[number] == machine)
+            });
+            if cell.is_some() && sessions.clone().next().is_none() {
+                continue;
+            }
             let first = sessions.clone().next().map_or(0, |number| homes[number]);
             let is_inside =
                 |&number: &usize| scenario.stations.path_of(number as u32) == ClientPath::InStation;
@@ -92,7 +103,8 @@ mod tests {
              stations = {{ {stations} }}"
         );
         let scenario: Scenario = toml::from_str(&text).unwrap();
-        let all = StationPlace::all(&scenario, &scenario.sky.build().unwrap(), &homes, &mut Vec::new());
+        let all =
+            StationPlace::all(&scenario, &scenario.sky.build().unwrap(), (&homes, None), &mut Vec::new());
         let word = |it: &StationPlace| if it.is_separate { "beside" } else { "in" };
         all.iter().map(|it| format!("{} {} {}", it.id, word(it), it.machine)).collect()
     }
