@@ -4,7 +4,7 @@ mod common;
 
 use std::fs;
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::sync::Arc;
 
 use common::{Fleet, eventually, metric, still_sky};
@@ -155,4 +155,18 @@ fn a_replay_names_the_turn_that_was_tampered_with() {
         (archive.replay(Engine::Winch).unwrap().divergence.unwrap(), tampered.unwrap());
     assert_eq!(divergence.position, position);
     assert!(divergence.why.starts_with(&format!("turn {turn} ")), "{divergence}");
+}
+
+/// O550
+#[test]
+fn idle_hosts_of_a_cluster_that_was_never_signed_dial_nobody() {
+    let mut fleet = Fleet::start(still_sky(3));
+    drop(fleet.take(HostId(2)));
+    let socket = eventually("its port is free", || UdpSocket::bind(fleet.configs[2].bind.live).ok());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    socket.set_nonblocking(true).unwrap();
+    // The stations do call it.
+    while let Ok((_, caller)) = socket.recv_from(&mut [0]) {
+        assert!(fleet.configs.iter().all(|host| host.bind.live != caller), "{caller} is a host");
+    }
 }

@@ -411,7 +411,9 @@ impl Gossip {
         if self.needs_contact && before != (self.contact.is_in_touch(now), self.contact.challenge().nonce) {
             challenge_everybody(&self.contact, endpoint);
         }
-        self.search.poll(now, &self.contact, &self.cluster.file, self.own, endpoint);
+        if self.needs_contact {
+            self.search.poll(now, &self.contact, &self.cluster.file, self.own, endpoint);
+        }
         std::mem::take(&mut self.unproven_offers)
             .into_iter()
             .for_each(|(from, offer)| self.on_offer(from, offer));
@@ -482,7 +484,8 @@ impl Gossip {
         let ask = self.ahead.values().filter_map(|claim| claim.ask_at).min();
         let dial = (!self.to_notify.is_empty()).then_some(self.dial_at);
         let store = self.stamp().is_versioned().then_some(self.store_time_at.min(self.check_time_at));
-        [ask, dial, store, self.reminder_at(), self.admission.deadline(), self.search.deadline(&self.contact)]
+        let search = self.search.deadline(&self.contact).filter(|_| self.needs_contact);
+        [ask, dial, store, self.reminder_at(), self.admission.deadline(), search]
             .into_iter()
             .flatten()
             .chain(self.catch_up_at())
