@@ -21,6 +21,10 @@ pub enum Error {
     NoCrew(String),
     #[error("cannot read {0}: {1}. Name the directory that `statite run --out` wrote on one machine")]
     RealRun(PathBuf, String),
+    #[error(
+        "a dry run has no machines to give a cell each; use `--set fleet.layout=spread`, and set `hosts.cells`"
+    )]
+    CellPerMachine,
 }
 
 pub struct Setup {
@@ -57,6 +61,9 @@ pub enum Change {
 
 impl Setup {
     pub fn new(scenario: Scenario) -> Result<Self, Error> {
+        if scenario.fleet.layout == statite_lab::scenario::FleetLayout::CellPerMachine {
+            return Err(Error::CellPerMachine);
+        }
         let sky = scenario.sky.build()?;
         let plans = scenario.session_plans(&sky).into_iter().zip(demand(&scenario, &sky, 0).sessions);
         let sessions = plans.map(|(plan, demand)| Session {

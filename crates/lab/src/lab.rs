@@ -307,10 +307,8 @@ fn rendezvous_with_fleet(
         }
         return Ok(rendezvous);
     }
-    if scenario.fleet.layout == FleetLayout::CellPerMachine && plans.len() < ground && !place.is_alone() {
-        let problem =
-            format!("{} sessions leave some of {ground} cells empty; list fewer machines", plans.len());
-        return Err(Error::failed("run this scenario here", problem));
+    if scenario.fleet.layout == FleetLayout::CellPerMachine {
+        Layout::check_cell_count(place.machines.len(), plans.len())?;
     }
     let layout = Layout::new(place.machines.len(), ground, scenario, sky);
     preflight::check(scenario, plans, &layout, this)?;

@@ -15,6 +15,7 @@ use statite_sky::forecast::Placement;
 use statite_sky::{CellId, ProcessId, Sky};
 
 use super::cell_per_machine;
+use crate::error::Error;
 use crate::scenario::{ClientPath, FleetLayout, Scenario, SessionPlan, Stations};
 use crate::sizing;
 
@@ -115,6 +116,16 @@ impl Layout {
             cells: sessions.iter().map(|&machine| CellId(machine as u16)).collect(),
             sessions,
             busiest,
+        }
+    }
+
+    /// Fails if some of so many machines would have a cell with no session.
+    pub fn check_cell_count(machines: usize, sessions: usize) -> Result<(), Error> {
+        let problem = format!("{sessions} sessions leave some of {machines} cells empty; use fewer machines");
+        if machines <= sessions.max(1) {
+            Ok(())
+        } else {
+            Err(Error::failed("give each machine a cell", problem))
         }
     }
 

@@ -8,7 +8,7 @@ use statite_sky::forecast::{Admission, Demand, Drain, Drained, Resources, Sessio
 use statite_sky::{CellId, HostId, Occupancy, Sky, rank_cells};
 
 use super::costs::{self, MIB};
-use crate::scenario::{Fault, Kind, Role, Scenario, SessionPlan, Target};
+use crate::scenario::{Fault, FleetLayout, Kind, Role, Scenario, SessionPlan, Target};
 
 /// `draw` varies the choices that sessions make between equally good hosts, as two runs would.
 pub fn demand(scenario: &Scenario, sky: &Sky, draw: u64) -> Demand {
@@ -29,13 +29,13 @@ pub fn demand(scenario: &Scenario, sky: &Sky, draw: u64) -> Demand {
         let salt = scenario.seed.wrapping_add(draw).rotate_left(32) ^ number;
         SessionDemand { site: plan.site, salt, cell, copy, base_mib, log_mbit: log_bytes * 8.0 / 1e6 }
     };
+    let cells = match scenario.fleet.layout {
+        FleetLayout::Spread => deal_cells(&plans, sky, scenario.hosts.cells),
+        // The number of machines is not known yet, and so few sessions never fill a process.
+        FleetLayout::CellPerMachine => CellId::all(plans.len() as u16).collect(),
+    };
     Demand {
-        sessions: plans
-            .iter()
-            .zip(deal_cells(&plans, sky, scenario.hosts.cells))
-            .zip(0..)
-            .map(session)
-            .collect(),
+        sessions: plans.iter().zip(cells).zip(0..).map(session).collect(),
         duration: scenario.duration,
         admission: Some(admission(scenario, sky, &plans)),
         drains: scenario.faults.iter().filter_map(|fault| drain(scenario, &plans, fault)).collect(),

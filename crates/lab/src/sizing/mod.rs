@@ -3,6 +3,7 @@
 //! The sky's forecast says where each copy is and when. [`costs`] prices that for each process, and
 //! the fleet's own layout puts the processes on machines.
 
+mod cell_per_machine;
 mod costs;
 mod demand;
 mod machine;
@@ -25,7 +26,7 @@ pub use self::timeline::{Traffic, Use};
 
 use crate::error::Error;
 
-use crate::scenario::Scenario;
+use crate::scenario::{FleetLayout, Scenario};
 
 /// The most sources in one process. Its event loop saturates at about this many.
 const MOST_SOURCES: f64 = 25.0;
@@ -34,6 +35,7 @@ const LARGEST_PROCESS: f64 = 0.8;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sizing {
+    pub layout: FleetLayout,
     /// The fewest cells with which every process fits its event loop, and the machine if one was given. `None` if no
     /// number does.
     pub least_cells: Option<u16>,
@@ -79,6 +81,9 @@ impl Sizing {
         machine: Option<Machine>,
         machines: Option<usize>,
     ) -> Result<Self, Error> {
+        if scenario.fleet.layout == FleetLayout::CellPerMachine {
+            return Self::with_a_cell_per_machine(scenario, sky, forecast, machine, machines);
+        }
         let plans = scenario.session_plans(sky);
         // With too few cells, hosts' limits decline sessions and hide part of the load. So forecast again without
         // limits.
@@ -113,6 +118,7 @@ impl Sizing {
             (None, None) => Some(sizer.alone()),
         };
         Ok(Self {
+            layout: FleetLayout::Spread,
             least_cells,
             cells: sized.hosts.cells,
             busiest_process: sizer.timeline.busiest(),

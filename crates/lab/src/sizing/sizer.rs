@@ -11,7 +11,7 @@ use crate::error::Error;
 use crate::fleet::{Layout, LoadForecast};
 use crate::scenario::{Scenario, SessionPlan};
 
-const MOST_MACHINES: usize = 1000;
+pub(super) const MOST_MACHINES: usize = 1000;
 /// With fewer machines for hosts, losing one could take two members of a crew.
 const LEAST_HOST_MACHINES: usize = 4;
 
@@ -69,7 +69,7 @@ impl Sizer<'_> {
         earlier
     }
 
-    fn run(&self, machines: usize, layout: &Layout) -> Run {
+    pub fn run(&self, machines: usize, layout: &Layout) -> Run {
         let polling_cores = self.polling_cores().filter(|_| machines == 1).unwrap_or(0);
         let mut run = Run {
             machines,
@@ -99,7 +99,7 @@ impl Sizer<'_> {
             run.mean_memory_mib += mean.memory_mib;
             run.peak_memory_mib += Use::peak(hosts.iter().copied()).memory_mib;
             run.peak_disk_mib += hosts.iter().map(|used| used.log_mib + used.base_mib).fold(0.0, f64::max);
-            if machines == 1 || machine >= layout.ground {
+            if machines == 1 || machine >= layout.ground || layout.has_a_cell_per_machine() {
                 with_hosts.push((machine, hosts.into_iter().map(|used| used.plus(lab)).collect::<Vec<_>>()));
             }
         }

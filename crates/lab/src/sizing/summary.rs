@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::{Machine, Run, Sizing, Use};
+use crate::scenario::FleetLayout;
 
 fn gib(mib: f64) -> String {
     format!("{:.1} GiB", mib / 1024.0)
@@ -21,7 +22,9 @@ impl Display for Use {
 
 impl Display for Sizing {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let is_spread = self.layout == FleetLayout::Spread;
         match self.least_cells {
+            _ if !is_spread => writeln!(f, "With one cell for each machine, the most that is held at once")?,
             Some(least) => {
                 writeln!(f, "Cells needed: {least}. With {}, the most that is held at once", self.cells)?
             }
@@ -35,6 +38,8 @@ impl Display for Sizing {
         writeln!(f, "  by a host      {}", self.busiest_host)?;
         let Some(run) = &self.run else { return writeln!(f, "\nNo number of such machines is enough") };
         match run.machines {
+            1 if !is_spread => writeln!(f, "\nOn one machine")?,
+            machines if !is_spread => writeln!(f, "\nOn {machines} machines")?,
             1 => writeln!(f, "\nOn one machine, with --set hosts.cells={}", self.cells)?,
             machines => writeln!(
                 f,
@@ -66,7 +71,7 @@ impl Run {
             "                 {:.1} cores or fewer are busy for 95% of the time",
             self.busy_cores_p95 + self.polling_cores as f64
         )?;
-        if self.machines > 1 {
+        if self.machines > self.ground_machines {
             let pair = self.busiest_pair_mbit;
             writeln!(
                 f,
