@@ -83,7 +83,7 @@ impl<'a> Screen<'a> {
         Some(match event {
             Event::Stage { .. } | Event::Second(_) if self.detail == Detail::OpenEnded => return None,
             Event::Stage { stage: Stage::CreatingSessions } => {
-                let (hosts, sessions) = (self.lab.sky.host_count(), self.lab.sessions.len());
+                let (hosts, sessions) = (self.lab.hosts_up, self.lab.sessions.len());
                 format!("{hosts} hosts are up; starting {sessions} sessions")
             }
             Event::Stage { stage: Stage::Running } => "offering load".into(),

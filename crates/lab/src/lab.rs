@@ -70,6 +70,8 @@ pub struct Handle {
     pub sky: Arc<Sky>,
     pub sessions: Arc<[SessionPlan]>,
     pub clock: Clock,
+    /// How many hosts were started before any session.
+    pub hosts_up: usize,
     volatile: bool,
     feed: Arc<Feed>,
     fleet: Arc<Fleet>,
@@ -150,6 +152,11 @@ impl Lab {
         let (inject, injected) = bounded(MOST_INJECTIONS_WAITING);
         let handle = Handle {
             scenario: Arc::new(scenario.clone()),
+            hosts_up: if fleet.layout.has_a_cell_per_machine() {
+                testbed.hosts.all().len()
+            } else {
+                sky.host_count() as usize
+            },
             sky,
             sessions: plans.clone().into(),
             clock,
