@@ -99,6 +99,8 @@ function showReport(view) {
   replace("overview",
     card("pauses", "The pause in context", "ms of worst latency above the median", pauseFigures(report)),
     faults.length > 0 && card("faults", "Faults", "", faultRows(faults)),
+    report.cell_per_machine && card("layout", "One cell for each machine", "",
+      rows(["This run does not show"], report.cell_per_machine.does_not_show.map((what) => [what]))),
     report.saturation && card("machines", "The machines", "over every second of each", machineFigures(report.saturation)),
     report.saturation && saturatedCard(view));
   showBreakdown(view);

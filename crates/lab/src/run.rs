@@ -199,6 +199,7 @@ fn offer_load(world: &World, start: SkyTime, evidence: &mut Evidence) {
     sleep_until(start);
     let read_threads = || threads::Reading::take(world.testbed.emulator.idle_times());
     let threads_at_start = read_threads();
+    world.testbed.hosts.started_late.lock().clear();
     world.feed.publish(Event::Stage { stage: Stage::Running });
     let (own_cpu, mut series, mut peaks) = (usage::cpu(Pid::this()), Vec::new(), meter::Peaks::new());
     let mut machine = (!world.fleet.place.is_alone()).then(|| LoadMeter::new(world.fleet.place.this));

@@ -29,7 +29,7 @@ pub(crate) struct Hosts {
     started: RwLock<BTreeMap<ProcessId, Arc<HostProcess>>>,
     /// Held while a process is started on demand. False once the run has ended.
     may_start: Mutex<bool>,
-    /// Those that were started because a packet was sent to them.
+    /// Those that were started because a packet was sent to them. It is cleared when the load begins.
     pub started_late: Mutex<Vec<ProcessId>>,
     pub bookings: Option<Arc<BookingRelay>>,
     scenario: Scenario,

@@ -185,11 +185,14 @@ impl FaultRunner<'_> {
         let mut operator = self.world.operator.lock();
         let Victim::Hosts(hosts) = &active.aim.victim else { return Ok(()) };
         let up = hosts.iter().filter(|host| self.world.testbed.hosts.get(host).is_none_or(|it| it.is_up()));
-        let told = operator.drain_each(&up.copied().collect::<Vec<_>>(), draining);
+        let up = Vec::from_iter(up.copied());
+        if !self.world.fleet.layout.has_a_cell_per_machine() {
+            return operator.drain_each(&up, draining).map_err(|error| error.to_string());
+        }
+        // These hosts share the machine with its sessions, so their handshakes must not take all its cores at once.
+        let told = up.iter().map(|&host| operator.drain_each(&[host], draining)).fold(Ok(()), Result::and);
         // A fault counts if it took effect on any machine, but a drain must take effect in every cell.
-        if let Err(error) = &told
-            && self.world.fleet.layout.has_a_cell_per_machine()
-        {
+        if let Err(error) = &told {
             let problem =
                 format!("machine {} could not start or end a drain: {error}", self.world.fleet.place.this);
             self.world.host_reports.crashes.lock().push(problem);

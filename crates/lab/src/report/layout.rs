@@ -20,7 +20,7 @@ pub struct CellPerMachine {
     pub does_not_show: Vec<String>,
     /// How many host processes were started.
     pub processes: usize,
-    /// Those that were started only when a packet was sent to them, which had to be sent again.
+    /// Those that were started under load, when a packet was sent to them, which had to be sent again.
     pub started_on_demand: Vec<ProcessId>,
     pub bookings: BookingCounts,
 }
