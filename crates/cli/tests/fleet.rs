@@ -116,3 +116,58 @@ fn machines_that_disagree_on_the_scenario_do_not_start() {
         assert_eq!(machine.0.wait().unwrap().code(), Some(2));
     }
 }
+
+const CELL_PER_MACHINE: &str = "--set=fleet={layout='cell-per-machine', bare_path_lead='4s'}";
+
+#[test]
+fn cells_on_their_own_machines_share_bookings_and_faults_and_start_only_the_hosts_that_they_need() {
+    const MACHINES: usize = 3;
+    let out = tempfile::tempdir().unwrap();
+    let sets = [
+        CELL_PER_MACHINE,
+        "--set=sky={sites=['hornsea'], shells=[{planes=32, sats=50, altitude_km=550, inclination=53, min_elevation=29}]}",
+        "--set=sessions=[{count=3}]",
+        "--set=load={state_mib=2, video_rate=5, telemetry_rate=35}",
+        "--set=faults=[{kind='drain', target='source', session='hornsea-3', at='2s', for='12s'}, \
+         {kind='kill', target=700, at='3s', for='1s'}]",
+        "--set=expect={timing=false, faults=1, handovers=1}",
+        "--duration=15s",
+    ];
+    let mut machines: Vec<_> =
+        (0..MACHINES).map(|machine| start_among(MACHINES, 7460, machine, out.path(), &sets)).collect();
+    machines.iter_mut().for_each(|machine| assert_eq!(machine.0.wait().unwrap().code(), Some(0)));
+    let (code, whole) = report(out.path(), 0..MACHINES);
+    assert_eq!((code, &whole["sessions_by_cell"]), (Some(0), &serde_json::json!([1, 1, 1])));
+    assert_eq!(whole["inputs"]["served"], whole["inputs"]["offered"]);
+    assert_eq!(whole["bare_path"]["paths"].as_array().unwrap().len(), MACHINES);
+    assert!(whole["bare_path"]["under_load_ms"]["count"].as_u64() > Some(0));
+
+    let layout = &whole["cell_per_machine"];
+    assert!(layout["bookings"]["delivered"].as_u64() > Some(0), "{layout}");
+    assert!(layout["processes"].as_u64() < Some(300), "{layout}");
+    for machine in 0..MACHINES {
+        // It is nowhere near the site, so only the fault can have started it.
+        let log = std::fs::read_to_string(out.path().join(format!("{machine}/hosts/700.log"))).unwrap();
+        assert_eq!(log.matches("started host=").count(), 2);
+    }
+    // The first machine aimed the drain by another's reports, and that one's operator carried it out.
+    let drained = &whole["faults"]["list"][0]["hosts"][0];
+    let handovers = std::fs::read_to_string(out.path().join("handovers.csv")).unwrap();
+    let left = |row: Vec<&str>| row[1] == "2" && row[4].parse().ok() == drained.as_u64() && row[13] == "2";
+    assert!(handovers.lines().map(|line| line.split(',').collect()).any(left), "{drained}\n{handovers}");
+}
+
+#[test]
+fn a_cell_for_each_machine_refuses_what_it_cannot_show() {
+    let out = tempfile::tempdir().unwrap();
+    for (set, why) in [
+        ("--set=fleet.outages=[{what='power cut'}]", "an outage would take whole sessions"),
+        ("--set=hosts.cells=2", "the number of machines sets the number of cells"),
+        ("--set=faults=[{kind='kill', target='station', at='1s', for='1s'}]", "stations are not shared"),
+        ("--set=sessions=[{count=2}]", "2 sessions leave some of 6 cells empty"),
+    ] {
+        let mut machine = start(7470, 0, out.path(), &[CELL_PER_MACHINE, set]);
+        await_line(&mut machine, why);
+        assert_eq!(machine.0.wait().unwrap().code(), Some(2));
+    }
+}
