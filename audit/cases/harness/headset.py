@@ -20,10 +20,10 @@ def in_background(function, *arguments):
 
 
 class Headset:
-    def __init__(self, radio, token, *other_addresses):
+    def __init__(self, radio, token, *other_addresses, scheme="ws"):
         self.offered = self.acknowledged = self.outputs = self.departures = 0
         self.ending, self.refusals = None, []
-        url = ",".join("ws://%s:%d/v1/session" % address for address in (radio.address, *other_addresses))
+        url = ",".join("%s://%s:%d/v1/session" % (scheme, *address) for address in (radio.address, *other_addresses))
         self.process = subprocess.Popen(
             ["node", "--no-warnings", "--experimental-websocket", machine.FILES / "headset.mjs", url, token],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1,

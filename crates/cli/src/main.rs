@@ -18,6 +18,7 @@ mod scenario_args;
 mod server;
 mod service_args;
 mod story;
+mod tls_args;
 
 use std::io::{self, Write};
 use std::process::ExitCode;

@@ -1,5 +1,5 @@
-//! The HTTP server behind the terminal, the console, hosts' metrics and the lab's sink. The protocol is
-//! `ureq_proto`'s. This crate adds a thread for each connection, and decides which to keep.
+//! The HTTP server behind the terminal, the API, the console, hosts' metrics and the lab's sink. The protocol is
+//! `ureq_proto`'s, and TLS is rustls's. This crate adds a thread for each connection, and decides which to keep.
 //!
 //! Anybody can open a connection and say nothing, so a limit that refused new connections would let anybody
 //! deny service to everyone. Here a new connection is always accepted, and an earlier connection is closed to
@@ -8,6 +8,8 @@
 mod connection;
 mod request;
 mod slots;
+mod stream;
+mod tls;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -21,6 +23,8 @@ pub use ureq_proto::http::StatusCode;
 use self::connection::Connection;
 pub use self::request::{Request, Response, Upgraded, is_address_or_localhost};
 pub use self::slots::{Protection, Slot, Slots};
+pub use self::stream::Stream;
+pub use self::tls::{Tls, TlsError};
 
 /// A burst overflows the usual backlog of 128, and a client whose SYN is dropped retries only after a second.
 const BACKLOG: i32 = 4096;
@@ -31,6 +35,7 @@ pub struct Server {
     listener: TcpListener,
     slots: Arc<Slots>,
     stopper: Stopper,
+    tls: Option<Arc<Tls>>,
 }
 
 #[derive(Clone)]
@@ -44,7 +49,12 @@ impl Server {
     pub fn new(listener: TcpListener, limit: usize) -> io::Result<Self> {
         rustix::net::listen(&listener, BACKLOG)?;
         let stopper = Stopper { address: listener.local_addr()?, stopped: Arc::default() };
-        Ok(Self { listener, slots: Arc::new(Slots::new(limit)), stopper })
+        Ok(Self { listener, slots: Arc::new(Slots::new(limit)), stopper, tls: None })
+    }
+
+    /// With a certificate, it serves only over TLS.
+    pub fn with_tls(self, tls: Option<Arc<Tls>>) -> Self {
+        Self { tls, ..self }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -61,8 +71,10 @@ impl Server {
         let start = |(stream, peer): (TcpStream, SocketAddr)| {
             let stream = Arc::new(stream);
             let (slot, handler) = (self.slots.admit(stream.clone(), peer.ip()), handler.clone());
+            let tls = self.tls.clone();
             let serve = move || {
-                if let Err(error) = Connection::new(stream, slot).and_then(Request::read).and_then(&*handler)
+                if let Err(error) =
+                    Connection::new(stream, tls.as_deref(), slot).and_then(Request::read).and_then(&*handler)
                 {
                     tracing::debug!(%error, %peer, "a request failed");
                 }

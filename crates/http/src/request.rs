@@ -10,7 +10,7 @@ use ureq_proto::server::state::{ProvideResponse, RecvBody};
 use ureq_proto::server::{RecvRequestResult as Stage, Reply, SendResponseResult};
 
 use crate::connection::{Connection, TIMEOUT};
-use crate::{Protection, Slot};
+use crate::{Protection, Slot, Stream};
 
 pub struct Request {
     head: http::Request<()>,
@@ -25,7 +25,7 @@ pub struct Response {
 
 /// A connection that has been upgraded to another protocol.
 pub struct Upgraded {
-    pub stream: TcpStream,
+    pub stream: Stream<TcpStream>,
     /// What arrived behind the request's head.
     pub early: Vec<u8>,
     pub slot: Slot,
@@ -80,6 +80,10 @@ impl Request {
         &self.head
     }
 
+    pub fn is_encrypted(&self) -> bool {
+        self.connection.stream.is_encrypted()
+    }
+
     pub fn method(&self) -> &str {
         self.head.method().as_str()
     }
@@ -123,9 +127,11 @@ impl Request {
     /// Answers, and closes the connection.
     pub fn respond(self, response: Response) -> io::Result<()> {
         let is_body_unread = !matches!(self.stage, Stage::ProvideResponse(_));
-        let (connection, _) = self.send(response.with_headers(&[("Connection", "close")]))?;
+        let (mut connection, _) = self.send(response.with_headers(&[("Connection", "close")]))?;
         if is_body_unread {
             connection.drain();
+        } else {
+            connection.stream.finish();
         }
         Ok(())
     }
@@ -134,6 +140,7 @@ impl Request {
     pub fn respond_and_read_next(self, response: Response) -> io::Result<Option<Self>> {
         let (mut connection, must_close) = self.send(response)?;
         if must_close || (connection.unparsed.is_empty() && connection.read_more(None).is_err()) {
+            connection.stream.finish();
             return Ok(None);
         }
         Self::read(connection).map(Some)
@@ -149,11 +156,11 @@ impl Request {
         let response = Response { head, body: String::new() }.with_headers(headers);
         let response = response.with_headers(&[("Connection", "Upgrade"), ("Upgrade", protocol)]);
         let (Connection { stream, unparsed, slot }, _) = self.send(response)?;
-        Ok(Upgraded { stream: stream.try_clone()?, early: unparsed, slot })
+        Ok(Upgraded { stream: stream.try_map(|it| it.tcp.try_clone())?, early: unparsed, slot })
     }
 
     /// Also returns whether the connection must be closed.
-    fn send(self, Response { head, body }: Response) -> io::Result<(Connection, bool)> {
+    fn send(mut self, Response { head, body }: Response) -> io::Result<(Connection, bool)> {
         let (reply, is_body_unread) = match self.stage {
             Stage::ProvideResponse(reply) => (reply, false),
             Stage::RecvBody(reply) => (reply.abandon(), true),
@@ -214,7 +221,7 @@ fn status_for(error: Error) -> StatusCode {
 }
 
 /// The library answers only requests that it could parse.
-fn refuse(connection: Connection, status: StatusCode) -> io::Error {
+fn refuse(mut connection: Connection, status: StatusCode) -> io::Error {
     let answer = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
     if connection.write(answer.as_bytes()).is_ok() {
         connection.drain();

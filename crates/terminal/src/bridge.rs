@@ -161,7 +161,7 @@ impl Bridge {
     pub fn on_ready(&mut self, has_hung_up: bool) {
         self.is_ready = true;
         if has_hung_up {
-            self.headset.socket.get_mut().expect_end();
+            self.headset.socket.get_mut().socket.expect_end();
         }
     }
 
@@ -220,11 +220,11 @@ impl Bridge {
     }
 
     fn read_headset(&mut self, now: Instant) -> Result<(), End> {
-        self.headset.socket.get_mut().renew_allowance();
+        self.headset.socket.get_mut().socket.renew_allowance();
         let mut messages = 0;
         while self.is_ready && self.renewal.is_none() && messages < MESSAGES_PER_TICK {
             let Some(message) = blocked(self.headset.socket.read())? else {
-                self.is_ready = self.headset.socket.get_ref().has_spent_allowance();
+                self.is_ready = self.headset.socket.get_ref().socket.has_spent_allowance();
                 break;
             };
             messages += 1;
@@ -245,7 +245,7 @@ impl Bridge {
                 Some(FromHeadset::Unknown) | None => {}
             }
         }
-        if self.headset.socket.get_ref().has_read() {
+        if self.headset.socket.get_ref().socket.has_read() {
             self.heard_at = now;
         }
         Ok(())

@@ -137,7 +137,8 @@ impl EventLoop {
                 self.headsets.fetch_sub(1, Relaxed);
                 continue;
             };
-            let (socket, key) = (bridge.headset.socket.get_ref().as_raw_fd(), self.bridges.insert(bridge));
+            let (socket, key) =
+                (bridge.headset.socket.get_ref().socket.as_raw_fd(), self.bridges.insert(bridge));
             let both = Interest::READABLE | Interest::WRITABLE;
             if let Err(error) = self.poll.registry().register(&mut SourceFd(&socket), Token(key), both) {
                 self.close(key, Code::Unavailable.because(error).into());
@@ -152,7 +153,10 @@ impl EventLoop {
 
     fn close(&mut self, key: usize, end: End) {
         let bridge = self.bridges.remove(key);
-        let _ = self.poll.registry().deregister(&mut SourceFd(&bridge.headset.socket.get_ref().as_raw_fd()));
+        let _ = self
+            .poll
+            .registry()
+            .deregister(&mut SourceFd(&bridge.headset.socket.get_ref().socket.as_raw_fd()));
         self.headsets.fetch_sub(1, Relaxed);
         self.kept.extend(bridge.close(end));
     }

@@ -78,7 +78,7 @@ fn accept_key(request: &Request, shared: &Shared) -> Result<String, Box<Response
         return Err(bad_request("Sec-WebSocket-Key must be 16 bytes in base64.".into()).into());
     }
     let page = request.header("origin");
-    if !origin::is_allowed(page, request.header("host"), &shared.settings.origins) {
+    if !origin::is_allowed(page, request.header("host"), request.is_encrypted(), &shared.settings.origins) {
         // A browser does not show a page why its WebSocket failed.
         tracing::info!(origin = page, "refused a page; if it is yours, name it with --allow-origin");
         let problem = "Pages of this origin may not connect. See `statite terminal --allow-origin`.\n";
@@ -94,7 +94,7 @@ fn upgrade_required() -> Response {
 }
 
 fn serve_socket(Upgraded { stream, early, slot }: Upgraded, shared: &Arc<Shared>) -> io::Result<()> {
-    stream.set_nonblocking(true)?;
+    stream.socket.set_nonblocking(true)?;
     // Room for an input that is too large, so that the headset can be told so.
     let limit = Some(2 * MAX_PAYLOAD);
     let config = WebSocketConfig::default()
@@ -102,7 +102,7 @@ fn serve_socket(Upgraded { stream, early, slot }: Upgraded, shared: &Arc<Shared>
         .max_message_size(limit)
         .max_frame_size(limit)
         .max_write_buffer_size(MAX_UNREAD);
-    let stream = MeteredStream::new(stream);
+    let stream = stream.try_map(|socket| Ok(MeteredStream::new(socket)))?;
     opening::admit(WebSocket::from_partially_read(stream, early, Role::Server, Some(config)), slot, shared);
     Ok(())
 }

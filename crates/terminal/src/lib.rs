@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use statite_client::{Cluster, LocalStation};
-use statite_http::Server;
+use statite_http::{Server, Tls};
 use statite_protocol::SiteName;
 
 use crate::event_loop::Loops;
@@ -91,6 +91,11 @@ impl Terminal {
                 catching_up: <_>::default(),
             },
         })
+    }
+
+    /// With a certificate, it serves only over TLS.
+    pub fn with_tls(self, tls: Option<Arc<Tls>>) -> Self {
+        Self { server: self.server.with_tls(tls), ..self }
     }
 
     /// Its headsets then share the station's connections.

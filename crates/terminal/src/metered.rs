@@ -3,7 +3,7 @@
 //! The WebSocket library returns only whole messages, and reads until it has one or the stream would block. A message
 //! can take any time to arrive, and can go on for ever in empty fragments.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 
@@ -58,6 +58,10 @@ impl Read for MeteredStream {
 impl Write for MeteredStream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.stream.write(bytes)
+    }
+
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.stream.write_vectored(pieces)
     }
 
     fn flush(&mut self) -> io::Result<()> {

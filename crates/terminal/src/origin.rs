@@ -36,12 +36,19 @@ impl FromStr for Origin {
 /// Judges an upgrade by its `Origin` and `Host` headers. A client that sends no origin is not a browser.
 ///
 /// The terminal's own page is recognised only when it is served from an IP address or `localhost`. With a DNS
-/// name, the two headers also match in a DNS rebinding attack, so names must be listed.
-pub(crate) fn is_allowed(origin: Option<&str>, host: Option<&str>, listed: &[Origin]) -> bool {
+/// name, the two headers also match in a DNS rebinding attack, so names must be listed. Over TLS a browser has
+/// checked that the name is the terminal's own.
+pub(crate) fn is_allowed(
+    origin: Option<&str>,
+    host: Option<&str>,
+    is_encrypted: bool,
+    listed: &[Origin],
+) -> bool {
     let Some(origin) = origin else { return true };
     let served_from = origin.strip_prefix("http://").or_else(|| origin.strip_prefix("https://"));
     let is_own_page = served_from == host && host.is_some_and(is_address_or_localhost);
-    is_own_page || origin.parse().is_ok_and(|origin| listed.contains(&origin))
+    let is_own_name = is_encrypted && host.is_some() && origin.strip_prefix("https://") == host;
+    is_own_page || is_own_name || origin.parse().is_ok_and(|origin| listed.contains(&origin))
 }
 
 #[cfg(test)]
@@ -65,9 +72,17 @@ mod tests {
             ("null", "10.0.0.1:7300", false),
             ("", "10.0.0.1:7300", false),
         ] {
-            assert_eq!(is_allowed(Some(origin), Some(host), &listed), allowed, "{origin} at {host}");
+            assert_eq!(is_allowed(Some(origin), Some(host), false, &listed), allowed, "{origin} at {host}");
         }
-        assert!(!is_allowed(Some("null"), None, &listed));
+        assert!([false, true].iter().all(|&is_encrypted| !is_allowed(
+            Some("null"),
+            None,
+            is_encrypted,
+            &listed
+        )));
+        let pages = ["https://farm.example:7443", "http://farm.example:7443", "https://other.example:7443"];
+        let over_tls = pages.map(|origin| is_allowed(Some(origin), Some("farm.example:7443"), true, &listed));
+        assert_eq!(over_tls, [true, false, false]);
         for wrong in ["*", "null", "headsets.example", "https://*.example", "https://a.example/page"] {
             assert!(wrong.parse::<Origin>().is_err(), "{wrong}");
         }

@@ -5,6 +5,7 @@ use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use statite_http::Stream;
 use tungstenite::{Message, WebSocket};
 
 use crate::messages::{Code, Fault, ToHeadset};
@@ -12,7 +13,7 @@ use crate::metered::MeteredStream;
 
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 
-pub(crate) type Socket = WebSocket<MeteredStream>;
+pub(crate) type Socket = WebSocket<Stream<MeteredStream>>;
 
 pub(crate) enum End {
     /// The connection is gone, or the headset has been sent its final message.
@@ -40,6 +41,7 @@ pub(crate) fn close(mut socket: Socket, end: End) {
     let deadline = Instant::now() + CLOSE_WITHIN;
     let read = if is_readable { Socket::read } else { discard_input };
     while retry_until(&mut socket, deadline, read).is_ok() {}
+    socket.get_mut().finish();
 }
 
 /// Reads past the library, until the stream ends or would block.
@@ -69,7 +71,7 @@ fn retry_until(
     read: fn(&mut Socket) -> tungstenite::Result<Message>,
 ) -> Result<Message, End> {
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-        socket.get_mut().renew_allowance();
+        socket.get_mut().socket.renew_allowance();
         if let Some(message) = blocked(read(socket))? {
             return Ok(message);
         }
@@ -77,7 +79,7 @@ fn retry_until(
         wanted.set(PollFlags::POLLOUT, blocked(socket.flush())?.is_none());
         let timeout = PollTimeout::try_from(left + Duration::from_millis(1)).unwrap_or(PollTimeout::MAX);
         // An interrupted wait is begun again.
-        let _ = poll(&mut [PollFd::new(socket.get_ref().as_fd(), wanted)], timeout);
+        let _ = poll(&mut [PollFd::new(socket.get_ref().socket.as_fd(), wanted)], timeout);
     }
     Err(End::Over)
 }

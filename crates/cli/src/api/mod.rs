@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use statite_http::{Request, Response, Server};
+use statite_http::{Request, Response, Server, Tls};
 
 use self::apps::KnownApps;
 pub use self::description::description;
@@ -58,8 +58,8 @@ impl Api {
         *self.settings.lock() = settings.into();
     }
 
-    pub fn serve(self: Arc<Self>, listener: TcpListener) -> io::Result<()> {
-        Server::new(listener, MOST_IDLE_CONNECTIONS)?.serve(move |first| {
+    pub fn serve(self: Arc<Self>, listener: TcpListener, tls: Option<Arc<Tls>>) -> io::Result<()> {
+        Server::new(listener, MOST_IDLE_CONNECTIONS)?.with_tls(tls).serve(move |first| {
             let mut next = Some(first);
             while let Some(request) = next {
                 next = self.handle(request)?;

@@ -15,6 +15,7 @@ use statite_net::{Credential, Identity};
 use crate::api::{Api, Operators, Secrets, Settings, description};
 use crate::cluster_files::{CLUSTER_FILE, load_cluster};
 use crate::server;
+use crate::tls_args::{self, TlsArgs};
 
 /// Serve the HTTP API, with which a backend creates and closes sessions and issues their tokens
 #[derive(clap::Args)]
@@ -22,7 +23,7 @@ use crate::server;
     args_conflicts_with_subcommands = true,
     subcommand_negates_reqs = true,
     after_help = "\
-It stores nothing, so several may run. SIGHUP makes it read its three files again.
+It stores nothing, so several may run. SIGHUP makes it read its files again.
 
 Examples:
   statite keys api --out api.credential && statite api api.credential
@@ -37,12 +38,11 @@ pub struct Args {
     /// [default: api.secret beside the credential]
     #[arg(long, value_name = "FILE")]
     secrets: Option<PathBuf>,
-    /// Where callers connect. Secrets and tokens cross it unencrypted, so beyond loopback put a TLS proxy in front
+    /// Where callers connect. Beyond loopback it needs --tls-certificate
     #[arg(long, default_value = "127.0.0.1:7500", value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// Allow a --listen address beyond loopback. Anybody who can read that network's traffic can then take secrets
-    #[arg(long)]
-    allow_unencrypted: bool,
+    #[command(flatten)]
+    tls: TlsArgs,
     /// The cluster file
     #[arg(long, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
     cluster: PathBuf,
@@ -67,12 +67,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("{:#}", description());
         return Ok(ExitCode::SUCCESS);
     };
-    ensure!(
-        args.allow_unencrypted || args.listen.ip().to_canonical().is_loopback(),
-        help = "listen on 127.0.0.1. If the network is encrypted or trusted, pass --allow-unencrypted",
-        "{} is not a loopback address, so secrets and tokens would cross the network unencrypted",
-        args.listen
-    );
+    args.tls.check(args.listen)?;
     let secrets = args.secrets.unwrap_or_else(|| credential.with_file_name("api.secret"));
     let files = Files { cluster: args.cluster, credential, secrets };
     let operators = files.connect()?;
@@ -86,13 +81,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         .wrap_err(format!("cannot listen on {}", args.listen))?;
     let address = listener.local_addr().into_diagnostic()?;
     server::run_with_default_log(|| {
+        let (tls, s) = (args.tls.load()?, args.tls.scheme_suffix());
         println!(
-            "The API is at http://{address}/v1/sessions, for callers with a secret from {}",
+            "The API is at http{s}://{address}/v1/sessions, for callers with a secret from {}",
             files.secrets.display()
         );
-        let reloaded = api.clone();
+        let (reloaded, renewed) = (api.clone(), tls.clone());
         thread::spawn(move || {
             for _ in signals.forever() {
+                tls_args::renew(renewed.as_deref());
                 match files.connect().and_then(|it| files.settings(it)).map(|it| reloaded.reload(it)) {
                     Ok(()) => tracing::info!("reloaded the cluster file, the credential and the secrets"),
                     Err(problem) => {
@@ -101,7 +98,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 }
             }
         });
-        api.serve(listener).into_diagnostic()
+        api.serve(listener, tls).into_diagnostic()
     })
 }
 

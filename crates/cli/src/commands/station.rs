@@ -9,7 +9,7 @@ use miette::{IntoDiagnostic, Result};
 use statite_cluster::read_secret;
 use statite_station::{LinkSettings, Settings, Station};
 
-use super::terminal::{GroundArgs, announce, catch_sighup};
+use super::terminal::{GroundArgs, catch_sighup};
 use crate::cluster_files::load_cluster;
 use crate::server;
 
@@ -18,10 +18,11 @@ use crate::server;
 #[command(after_help = "Examples:
   statite station fleet/station-farm-1.credential --cluster fleet/cluster.toml
   statite station station-farm-2.credential --directory /var/lib/statite --listen 127.0.0.1:7301
+  statite station station-farm-1.credential --listen 0.0.0.0:7443 --tls-certificate chain.pem --tls-key key.pem
 
 Run every station that the cluster file lists, each on a machine of its own. A site is served while one runs,
 and a session is recovered from its hosts' disks only when all do.
-SIGHUP makes it read its credential and the cluster file again.")]
+SIGHUP makes it read its credential, the cluster file and its TLS certificate again.")]
 pub struct Args {
     /// The station's credential, which names its site and its number
     credential: PathBuf,
@@ -75,14 +76,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     server::run_with_default_log(|| {
+        let tls = ground.tls.load()?;
         let mut station = Station::open(cluster.clone(), credential, settings).into_diagnostic()?;
         let renew = station.renewer();
-        ground.reload_on_sighup(sighup, cluster.clone(), move || {
+        ground.reload_on_sighup(sighup, cluster.clone(), tls.clone(), move || {
             renew(read_secret(&path).into_diagnostic()?).into_diagnostic()
         })?;
-        let mut terminal = ground.terminal(cluster, Some(station.id().site))?.at_station(station.witness());
+        let mut terminal =
+            ground.terminal(cluster, Some(station.id().site))?.with_tls(tls).at_station(station.witness());
         let metrics = metrics.map(|address| station.serve_metrics(address)).transpose().into_diagnostic()?;
-        announce(&terminal);
+        ground.announce(&terminal);
         if let Some((address, meters)) = metrics {
             terminal = terminal.with_meters(meters);
             println!("Metrics are at http://{address}/metrics");

@@ -4,17 +4,20 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::thread;
 
-use miette::{IntoDiagnostic, Result, ensure};
+use miette::{IntoDiagnostic, Result};
 use signal_hook::consts::SIGHUP;
 use signal_hook::iterator::Signals;
 use statite_cluster::{Cluster, Configuration};
+use statite_http::Tls;
 use statite_sky::SiteName;
 use statite_terminal::{Origin, Settings, Terminal};
 
 use crate::cluster_files::{CLUSTER_FILE, choose_site, load_cluster};
 use crate::server;
+use crate::tls_args::{self, TlsArgs};
 
 /// Offer sessions to headsets and browsers at one fixed WebSocket address, and serve the headset page
 #[derive(clap::Args)]
@@ -24,7 +27,7 @@ use crate::server;
   statite terminal --allow-origin https://headsets.example
 
 The terminal holds no credential and stores nothing. Each headset brings its own token.
-SIGHUP makes it read the cluster file again.")]
+SIGHUP makes it read the cluster file and its TLS certificate again.")]
 pub struct Args {
     /// Accept only tokens for this site
     #[arg(long, value_name = "NAME")]
@@ -39,16 +42,15 @@ pub struct GroundArgs {
     /// The cluster file
     #[arg(long, env = "STATITE_CLUSTER", default_value = CLUSTER_FILE, value_name = "FILE")]
     pub cluster: PathBuf,
-    /// Where headsets connect. Tokens cross it unencrypted, so beyond loopback put a TLS proxy in front
+    /// Where headsets connect. Beyond loopback it needs --tls-certificate
     #[arg(long, default_value = "127.0.0.1:7300", value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// Allow a --listen address beyond loopback. Anybody who can read that network's traffic can then take tokens
-    #[arg(long)]
-    allow_unencrypted: bool,
+    #[command(flatten)]
+    pub tls: TlsArgs,
     /// The local address from which hosts are called [default: the cluster file's, or any]
     #[arg(long, value_name = "IP")]
     bind: Option<std::net::IpAddr>,
-    /// Also let pages of this origin connect. The terminal's own page needs it if it is opened by a DNS name
+    /// Also let pages of this origin connect. The terminal's own page needs it if it is opened by a DNS name without TLS
     #[arg(long, value_name = "SCHEME://HOST[:PORT]")]
     allow_origin: Vec<Origin>,
 }
@@ -58,20 +60,13 @@ pub fn run(Args { site, ground }: Args) -> Result<ExitCode> {
     ground.check_listen()?;
     let cluster = load_cluster(&ground.cluster)?;
     let site = site.map(|name| choose_site(&cluster.sky, Some(&name))).transpose()?.map(|(_, name)| name);
-    let terminal = ground.terminal(cluster.clone(), site)?;
     server::run_with_default_log(|| {
-        ground.reload_on_sighup(sighup, cluster, || Ok(()))?;
-        announce(&terminal);
+        let tls = ground.tls.load()?;
+        let terminal = ground.terminal(cluster.clone(), site)?.with_tls(tls.clone());
+        ground.reload_on_sighup(sighup, cluster, tls, || Ok(()))?;
+        ground.announce(&terminal);
         terminal.serve()
     })
-}
-
-pub fn announce(terminal: &Terminal) {
-    let address = terminal.address();
-    let line =
-        format!("The headset page is at http://{address}/ and sessions are at ws://{address}/v1/session");
-    // Standard output may be full, or never be read.
-    std::thread::spawn(move || writeln!(io::stdout(), "{line}"));
 }
 
 /// Call this before anything slow: until then SIGHUP ends the process.
@@ -82,14 +77,16 @@ pub fn catch_sighup() -> Result<Signals> {
 impl GroundArgs {
     /// Call this before anything is opened, so that a refusal changes nothing.
     pub fn check_listen(&self) -> Result<()> {
-        ensure!(
-            self.allow_unencrypted || self.listen.ip().to_canonical().is_loopback(),
-            help = "listen on 127.0.0.1 behind a proxy that terminates TLS, as docs/terminal-protocol.md shows. \
-                    If the network is encrypted or trusted, pass --allow-unencrypted",
-            "{} is not a loopback address, so headsets' tokens would cross the network unencrypted",
-            self.listen
+        self.tls.check(self.listen)
+    }
+
+    pub fn announce(&self, terminal: &Terminal) {
+        let (address, s) = (terminal.address(), self.tls.scheme_suffix());
+        let line = format!(
+            "The headset page is at http{s}://{address}/ and sessions are at ws{s}://{address}/v1/session"
         );
-        Ok(())
+        // Standard output may be full, or never be read.
+        std::thread::spawn(move || writeln!(io::stdout(), "{line}"));
     }
 
     pub fn bind(&self) -> Option<SocketAddr> {
@@ -108,6 +105,7 @@ impl GroundArgs {
         &self,
         mut signals: Signals,
         cluster: Cluster,
+        tls: Option<Arc<Tls>>,
         then: impl Fn() -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let path = self.cluster.clone();
@@ -126,6 +124,7 @@ impl GroundArgs {
         };
         thread::spawn(move || {
             for _ in signals.forever() {
+                tls_args::renew(tls.as_deref());
                 match reload() {
                     Ok(version) => tracing::info!(version, "reloaded the cluster file"),
                     Err(problem) => {
