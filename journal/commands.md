@@ -89,3 +89,34 @@ engine after every turn, beside a copy that only replays, and compares their who
 ## Not built
 
 A writable file system, an end of input, and a session that ends when its program exits.
+
+## The rules in full
+
+[The manual](../docs/sessions.md) has what an operator needs to act. These passages were in it, and are exact about the cases at the edges.
+
+A majority of its crew. For 1.5 s its source has had no lease, or has been unable to commit, or has had under two disks that could |
+
+Every station of its site to grant its recovery, after up to 2 s for objections. Or you, if a station has lost its record of it or was revoked meanwhile, or a station or host shows that it went further, which can also stop a session that is serving |
+
+If old disks bring a former crew back, it serves nobody, and commands go to the current one. It is deleted once it hears that the current crew is running.
+
+A drain can wait for a recovery. Until that is confirmed, a host is kept if it has entries or a base from beyond the recovered log, since those may have been acknowledged, or if it [has answered a save](../journal/bugs/o48-drain-after-an-unconfirmed-save.md).
+While a recovery waits for hosts or is disputed, hosts that have the session's earlier state may be kept too.
+
+That exits with 0 once the drop is committed and noted, even if a later event suspends the session again. `resume` ends only the suspension that it names, so two commands at once drop one event.
+That is
+
+- **Clients.** A headset has its outputs once they have arrived at the headset itself. A silent client is waited for during 2 s of service.
+  If it returns within 10 s more of service, the closed session stays until that client has its outputs, unless the session is restored or closed by force. After a power cut, that needs all three of its hosts.
+  If a headset [leaves without confirming them](../docs/terminal-protocol.md#closing), the command names it, as does `unconfirmed_clients` in `--json`, and the closed session keeps them for a while.
+  A client that comes later, and may lack outputs or acknowledgements, is told `discarded` and never `closed`.
+
+- **Answers.** The app is given every answer for 5 s, counted from the close or from the last answer to an earlier effect. Beyond that, only such an effect is waited for, while the service has a request for it open.
+  [Calls to named services](../docs/services.md#the-last-turn) count alike, and an app with a last turn has its `closing_time`. An unknown call is named, and counts as a rejection unless the app has been told of it.
+  Turns then stop, as they do at once with `--save` or if the app cannot run. The remaining effects are still delivered, and the command names those whose answers the app has missed (`untold_answers` in JSON).
+  If one was rejected or not sent, or the app failed meanwhile, the session waits as `unsaved` and the command exits with 1, unless it was closed with `--save` or a save holds that failure. A restored session is given those answers.
+
+`--force` waits for none of these, and says what it discards. If no source logs it within 3 s, the stations record it, and each host that answers deletes its copy and keeps a *tombstone*, a small record of the close.
+The command names the crew's hosts that it could not reach. Those delete the session when they hear from the others, if the close succeeded, or at a second `close --force`.
+
+It exits with 1 if any station of the site is silent, or if the hosts that it missed are a majority. Those can go on serving, unless every station has recorded the close, in which case `closed` is true in `--json`.

@@ -81,3 +81,29 @@ close is committed. A log with that note holds every turn, and needs only the se
 - A save from a recovered session called itself confirmed because a source had committed it. A recovered log can be committed and old.
 - The test that wipes a restored session's hosts also wiped two of the original's, in the seconds for which a closed session stays. The survivor kept it as
   *lost*, for ever and under the same name. Members now write a committed close into their metadata, and delete the session when they find that there.
+
+## The rules in full
+
+[The manual](../docs/saving.md) has what an operator needs to act. These passages were in it, and are exact about the cases at the edges.
+
+After a confirmed recovery the save has the session's own log. `save` and `close` name each host that holds entries which the recovery left out.
+
+That may be from a host that the recovery missed, or be a base alone.
+
+It also shows each turn after the base on which the app failed, and the one that suspended the session even if that is older: the event, what its host calls returned, and why it failed.
+It runs that turn again on a copy of the state, says whether it fails in the same way, and carries on without it, as the session did. It cannot do so if the save begins after an upgrade of the version that failed.
+
+It is also refused if the replay differs from what the source recorded, or [copies disagreed](../docs/saving.md#when-copies-disagree) when the save was made. If every host has reported `diverged`, the source's memory was damaged, and `--accept-divergence` restores the state that replay gives.
+Clients and the service may have been sent other outputs and effects. A turn that cannot be replayed at all is left out with its entry and all later ones, and the command says so. With `--json`, `stopped_by` names that entry.
+If replay gives an unanswered effect other bytes, the restore also needs `--accept-doubtful-effects`. The effect keeps its key, so a service that has applied the damaged one skips it.
+If replay makes more or fewer effects, or an earlier release logged them, their keys are not known, and the service could apply both.
+
+Before the copy starts, and again in its report, it says how many inputs and effects the original committed after the save, if a host still knows. Like `session resume`, it also names any other session that has had the state since, unless that is known to have had no inputs or effects.
+
+- **A rejection may be unknown.** Each session's log and tombstone keep its last 256 rejections, and 4 KiB of their bodies. A session that may have called the effects has forgotten one, or has no confirmed log or tombstone within reach.
+  If that session is closed, it is enough that all of its stations show no such rejection.
+
+A suspended original stops calling the service once it has given up its state. Its effects are kept, and sent when it is resumed or closed. Both commands first give it the other sessions' rejections, and take the same flag.
+Its close does not begin until the restored session has had the answers to the effects that they share.
+
+`session resume` refuses to accept a loss while the stations are noting new commits of another crew. It also refuses once if they have noted more since that loss was last shown. The source remembers that, and so does your machine, in empty files `ID.shown*` that are kept like `ID.saved`. If they note more while the command runs, it accepts nothing and exits with 1. A host whose log or base is given up first saves it in [`left-out`](../docs/resources.md#files-that-only-you-delete).
