@@ -170,7 +170,8 @@ impl Operator {
         Self::with_sockets(cluster, credential, bind, exchange::sockets_for(cluster))
     }
 
-    fn with_sockets(
+    /// With so many sockets, however large the cluster is.
+    pub fn with_sockets(
         cluster: &Cluster,
         credential: Credential,
         bind: Option<SocketAddr>,

@@ -124,7 +124,8 @@ impl Testbed {
 
     pub fn operator(&self, wire: TerminalId) -> Result<Operator, Error> {
         let bind = self.emulator.addresses().bind_terminal(wire);
-        Operator::new(&self.cluster, self.key.operator(), Some(bind)).doing("act as an operator")
+        // A terminal is one socket: the emulator sends every answer to the port that it last heard from.
+        Operator::with_sockets(&self.cluster, self.key.operator(), Some(bind), 1).doing("act as an operator")
     }
 
     pub fn stop_hosts(&self) {
