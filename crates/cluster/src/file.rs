@@ -88,7 +88,7 @@ impl ClusterFile {
             <_>::default();
         Self {
             version,
-            protocol: ProtocolVersion::newest(),
+            protocol: ProtocolVersion::OLDEST,
             authority,
             next_authority,
             rival_authorities,
