@@ -88,7 +88,7 @@ impl ClusterFile {
             <_>::default();
         Self {
             version,
-            protocol: ProtocolVersion::OLDEST,
+            protocol: ProtocolVersion::newest(),
             authority,
             next_authority,
             rival_authorities,

@@ -107,7 +107,6 @@ impl HostProcess {
             .args(["host", "--fault-injector"])
             .arg(config)
             .env_remove(Secret::VARIABLE)
-            .env("STATITE_TEST_BUILD", std::fs::read_to_string("build").unwrap_or_default())
             .stdin(OwnedFd::from(theirs))
             .stdout(output.try_clone()?)
             .stderr(output)

@@ -65,7 +65,6 @@ impl StationProcess {
             .args(link.listen.map(|it| format!("--link={it}")))
             .args(link.addresses.iter().map(|(number, address)| format!("--link-to={number}={address}")))
             .env_remove(Secret::VARIABLE)
-            .env("STATITE_TEST_BUILD", std::fs::read_to_string("build").unwrap_or_default())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(File::create(cluster_spec.output.join(format!("{name}.log"))).doing(doing)?)
@@ -81,7 +80,7 @@ impl StationProcess {
     pub fn start(&self) -> io::Result<()> {
         let mut state = self.state.lock();
         if state.child.is_none() {
-            state.child = Some(state.command.env("STATITE_TEST_BUILD", std::fs::read_to_string("build").unwrap_or_default()).spawn()?);
+            state.child = Some(state.command.spawn()?);
         }
         Ok(())
     }
