@@ -27,6 +27,7 @@ install_test_tools() {
   local packages=(binaryen clang-19 lld-19 wasi-libc libclang-rt-19-dev-wasm32 libstb-dev ffmpeg qrencode)
   # Apps are compiled for WebAssembly. Debian's Rust goes in /usr/bin, beside rustup's, and only builds apps.
   rustup target add wasm32-unknown-unknown wasm32-wasip1 2>/dev/null || packages+=(rustc-web cargo-web rust-web-{src,llvm})
+  packages+=(mono-mcs libmono-system-runtime-serialization4.0-cil openssl)
   command -v wat2wasm >/dev/null || packages+=(wabt)
   command -v chromium >/dev/null || packages+=(chromium fonts-dejavu-core)
   install_packages "${packages[@]}"

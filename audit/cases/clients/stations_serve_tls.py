@@ -16,7 +16,7 @@ STATION = "farm/1"
 def set_up() -> tuple[Cluster, Authority]:
     cluster = Cluster(start=False)
     authority = Authority(cluster.ground_ip)
-    os.environ["NODE_EXTRA_CA_CERTS"] = str(authority.root_file)
+    os.environ.update(authority.trusting_environment())
     cluster.stations.flags[STATION] = authority.flags
     cluster.start(*cluster.hosts, "t0")
     return cluster, authority

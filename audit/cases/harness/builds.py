@@ -47,6 +47,17 @@ def library(name: str) -> Path:
     return cached(name, [source, *FILES.glob("*.h")], build) / f"{name}.so"
 
 
+def csharp_driver() -> Path:
+    """The C# client, with its driver for the suite."""
+    sources = [*(PROJECT / "headset/csharp").glob("*.cs"), FILES / "client_driver.cs"]
+
+    def build(directory: Path) -> None:
+        flags = ["-warnaserror", "-langversion:7.2", "-r:System.Runtime.Serialization", f"-out:{directory}/driver.exe"]
+        subprocess.run(["mcs", *flags, *map(str, sources)], check=True)
+
+    return cached("csharp", sources, build) / "driver.exe"
+
+
 def example(name: str) -> Path:
     """One of apps/, built by its own script."""
     app, sdk = Path("apps", name), Path("sdk/c")

@@ -1,8 +1,10 @@
 """An authority of the web's kind, and the certificates that it gives to servers."""
 
 import ipaddress
+import shutil
 import socket
 import ssl
+import subprocess
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -38,7 +40,8 @@ class Authority:
     def issue(self, days: tuple[int, int] = (-1, 1), is_rsa: bool = False) -> tuple[bytes, bytes]:
         """A chain and its key."""
         key = rsa.generate_private_key(65537, 2048) if is_rsa else ec.generate_private_key(ec.SECP256R1())
-        names = x509.SubjectAlternativeName([x509.DNSName(NAME), x509.IPAddress(ipaddress.ip_address(self.ip))])
+        # Mono looks for an address only among the DNS names.
+        names = x509.SubjectAlternativeName([*map(x509.DNSName, (NAME, self.ip)), x509.IPAddress(ipaddress.ip_address(self.ip))])
         own = certify(NAME, key, "intermediate", self.key, names, days)
         chain = own.public_bytes(Encoding.PEM) + self.intermediate.public_bytes(Encoding.PEM)
         return chain, key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
@@ -46,6 +49,14 @@ class Authority:
     def install(self, chain: bytes, key: bytes) -> None:
         self.chain_file.write_bytes(chain)
         self.key_file.write_bytes(key)
+
+    def trusting_environment(self) -> dict[str, str]:
+        """For programs that use OpenSSL, Node.js or Mono. The last finds a root by the hash of its name."""
+        root, home = str(self.root_file), self.root_file.parent
+        name = subprocess.check_output(["openssl", "x509", "-noout", "-hash", "-in", root], text=True).strip()
+        (home / ".mono/new-certs/Trust").mkdir(parents=True, exist_ok=True)
+        shutil.copy(root, home / f".mono/new-certs/Trust/{name}.0")
+        return {"SSL_CERT_FILE": root, "NODE_EXTRA_CA_CERTS": root, "XDG_CONFIG_HOME": str(home)}
 
     def connect(self, address: tuple[str, int], newest: ssl.TLSVersion = ssl.TLSVersion.TLSv1_3) -> ssl.SSLSocket:
         context = ssl.create_default_context(cafile=self.root_file)

@@ -66,16 +66,24 @@ class Listener:
 
 
 class Radio:
-    """The way down can be delayed or limited. A connection that has faded carries nothing more, and is not closed."""
+    """The way down can be delayed, and both ways limited. A connection that has faded carries nothing more, and is not closed."""
 
-    def __init__(self, cluster):
-        self.address, self.terminal = (cluster.ground_ip, RADIO_PORT), cluster.address("t0")
+    def __init__(self, cluster, port=RADIO_PORT, piece=16384):
+        self.address, self.terminal = (cluster.ground_ip, port), cluster.address("t0")
+        self.piece, self.bytes_a_second_up, self.upgrades = piece, None, 0
         self.delay_down_s, self.bytes_a_second_down = 0, None
         self.is_faded, self.fades, self.kept_open = False, 0, []
         in_background(self.accept, socket.create_server(self.address))
 
     def fade(self):
         self.is_faded, self.fades = True, self.fades + 1
+
+    def cut(self):
+        """Ends every connection, and drops what is on its way."""
+        self.fades += 1
+        for each in self.kept_open[:]:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
 
     def accept(self, listener):
         while True:
@@ -85,7 +93,9 @@ class Radio:
                 continue
             # A large buffer here would take the outputs off the terminal's hands, as no radio does.
             far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
-            far.connect(self.terminal)
+            if far.connect_ex(self.terminal):
+                near.close()
+                continue
             for source, target in ((near, far), (far, near)):
                 source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 in_flight = queue.Queue()
@@ -97,11 +107,15 @@ class Radio:
             data = b""
             with contextlib.suppress(OSError):
                 data = source.recv(16384)
-            in_flight.put((time.time() + self.delay_down_s * is_down, data))
+            self.upgrades += data.startswith(b"GET /v1/session ")
             if not data:
-                return
-            if is_down and self.bytes_a_second_down:
-                time.sleep(len(data) / self.bytes_a_second_down)
+                return in_flight.put((time.time() + self.delay_down_s * is_down, data))
+            rate = self.bytes_a_second_down if is_down else self.bytes_a_second_up
+            size = self.piece if rate else len(data)
+            for piece in (data[at : at + size] for at in range(0, len(data), size)):
+                in_flight.put((time.time() + self.delay_down_s * is_down, piece))
+                if rate:
+                    time.sleep(len(piece) / rate)
 
     def deliver(self, in_flight, target, fades):
         with contextlib.suppress(OSError):

@@ -1,0 +1,160 @@
+using System;
+using System.Collections.Generic;
+using System.IO;
+
+namespace Statite
+{
+    internal enum Stage { Opening, Served, Delivering }
+
+    /// <summary>One connection, and all that ends with it.</summary>
+    internal sealed class Link
+    {
+        public readonly Connection Connection;
+        public readonly long DialledAt;
+        public readonly RecentBytes Acknowledged = new RecentBytes();
+        /// <summary>What has come of the next output, and of each track's next transient output.</summary>
+        public readonly MemoryStream Parts = new MemoryStream();
+        public readonly Dictionary<int, MemoryStream> Pieces = new Dictionary<int, MemoryStream>();
+        public Stage Stage;
+        public bool HasSentOpen;
+        /// <summary>The station has said that it cannot reach the session.</summary>
+        public bool IsRefused;
+        /// <summary>Since when the station has had no answer from a host, if that is too long.</summary>
+        public long? CutOffSince;
+        /// <summary>Where a client that joins afresh is to carry on from. It counts once the client is served.</summary>
+        public Message Standing;
+        public long HeardAt, OpeningMs, Window, SentBytes, StuckOutputBytes, Confirmed, ConfirmedAt = Clock.LongAgo;
+        /// <summary>How many of the unacknowledged inputs it has carried.</summary>
+        public int Sent;
+
+        public Link(Uri address, long now)
+        {
+            Connection = new Connection(address);
+            DialledAt = HeardAt = now;
+        }
+    }
+
+    /// <summary>Keeps one connection to one of a site's stations, and decides when to give it up.</summary>
+    internal sealed class Stations
+    {
+        /// <summary>A terminal that is silent for this long is lost.</summary>
+        public const int SilenceMs = 1800;
+        const int ReconnectMs = 200;
+        /// <summary>On a very slow link a message takes longer than that to arrive. So the wait can grow, up to these.</summary>
+        const int LongestOpeningMs = 4 * SilenceMs, LongestSilenceMs = 120000;
+        /// <summary>The wait is as at first again once messages have come without a long silence for this long.</summary>
+        const int SteadyMs = 10000;
+        /// <summary>Another station is tried this long before a silent one is lost, so that it can serve before a refusal is due.</summary>
+        const int HeadStartMs = 1000;
+        /// <summary>A station that no host has answered for this long is taken to be cut off.</summary>
+        const int CutOffMs = 450;
+        /// <summary>While no station reaches the session, each is tried for this long.</summary>
+        const int TurnMs = 2 * SilenceMs;
+
+        readonly Uri[] addresses;
+        readonly Action<Link, string> onLeft;
+        /// <summary>A connection to the next station, which takes over if it opens while the present one is still in doubt.</summary>
+        Link spare;
+        int place;
+        long dialAt, sparedAt = Clock.LongAgo, silentAt = Clock.LongAgo, allowedOpening = SilenceMs, allowedSilence = SilenceMs;
+
+        public Stations(Uri[] addresses, Action<Link, string> onLeft)
+        {
+            this.addresses = addresses;
+            this.onLeft = onLeft;
+        }
+
+        /// <summary>Null between two connections.</summary>
+        public Link Current { get; private set; }
+
+        long Allowed => Current.Stage == Stage.Opening ? allowedOpening : allowedSilence;
+
+        public void Watch(long now)
+        {
+            if (Current == null)
+            {
+                if (now >= dialAt) Current = new Link(addresses[place], now);
+                return;
+            }
+            if (now - Current.HeardAt >= SilenceMs) silentAt = now;
+            if (Current.Connection.Failure != null) Leave(now, Current.Connection.Failure);
+            else if (now - Current.HeardAt >= Allowed)
+            {
+                if (Current.Stage == Stage.Opening) allowedOpening = Math.Min(2 * allowedOpening, LongestOpeningMs);
+                AllowLongerSilence(now);
+                Leave(now, "the terminal is silent");
+            }
+            else if (addresses.Length > 1) TryTheNext(now);
+        }
+
+        public void OnHeard(long now)
+        {
+            Current.HeardAt = now;
+            allowedOpening = SilenceMs;
+            if (now - silentAt >= SteadyMs) allowedSilence = SilenceMs;
+        }
+
+        public void OnAlive(long now, long unansweredMs)
+        {
+            Current.CutOffSince = unansweredMs >= CutOffMs ? now - unansweredMs : (long?)null;
+            // This station works, so its next fault is a new one.
+            if (Current.Stage != Stage.Opening && !IsInDoubt(now)) sparedAt = Clock.LongAgo;
+        }
+
+        public void Leave(long now, string why, Link successor = null)
+        {
+            Link left = Current;
+            HangUp();
+            Current = successor;
+            place = (place + 1) % addresses.Length;
+            // The pause keeps a client from dialling without rest while every station is down.
+            dialAt = now + (addresses.Length > 1 && left.Stage != Stage.Opening ? 0 : ReconnectMs);
+            onLeft(left, why);
+        }
+
+        public void HangUp()
+        {
+            Current?.Connection.Close();
+            Current = null;
+            DropSpare();
+        }
+
+        bool IsSilent(long now) => now - Current.HeardAt >= Allowed - HeadStartMs;
+
+        bool IsInDoubt(long now) => IsSilent(now) || Current.IsRefused || Current.CutOffSince != null;
+
+        /// <summary>The present connection is kept until the next station answers, since that may be the one that is down.</summary>
+        void TryTheNext(long now)
+        {
+            if (!IsInDoubt(now) || spare?.Connection.Failure != null) DropSpare();
+            else if (spare != null && spare.Connection.HasOpened)
+            {
+                if (IsSilent(now)) AllowLongerSilence(now);
+                Link successor = spare;
+                spare = null;
+                successor.HeardAt = now;
+                Leave(now, "the other station has answered first", successor);
+            }
+            else if (now - sparedAt >= TurnMs)
+            {
+                DropSpare();
+                spare = new Link(addresses[(place + 1) % addresses.Length], now);
+                sparedAt = now;
+            }
+        }
+
+        void DropSpare()
+        {
+            spare?.Connection.Close();
+            spare = null;
+        }
+
+        /// <summary>If the silence hid the connection's first output, the next connection needs more time for it.</summary>
+        void AllowLongerSilence(long now)
+        {
+            if (Current.Stage != Stage.Served) return;
+            allowedSilence = Math.Min(2 * allowedSilence, LongestSilenceMs);
+            silentAt = now;
+        }
+    }
+}
