@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
-use statite_admin::{NewSession, Operator};
+use statite_admin::{NewSession, Operator, OperatorError};
 use statite_emulator::TerminalId;
 use statite_membrane::Bundle;
 use statite_protocol::wire::OVERLOADED;
@@ -82,22 +82,29 @@ impl World {
     }
 
     /// Retries while hosts decline as overloaded. Earlier sessions build their whole state in their first turn, which
-    /// can keep hosts busy for a while.
+    /// can keep hosts busy for a while. That can also make a station late, which is found out before anything is founded.
     fn create_once_there_is_room(&self, session: &Session) -> Result<(), Error> {
-        let give_up = Instant::now() + ROOM_WITHIN;
+        // Counted from the first failure, since the first try may wait long for hosts to compile the app.
+        let mut first_failure = None;
+        let mut may_retry = || first_failure.get_or_insert_with(Instant::now).elapsed() < ROOM_WITHIN;
         loop {
-            match self.create(session) {
-                Err(error) if error.to_string().ends_with(OVERLOADED) && Instant::now() < give_up => {
+            match self.ask_to_create(session) {
+                Err(error) if error.to_string().ends_with(OVERLOADED) && may_retry() => {
                     session.gauges.declined_at_first.store(true, Relaxed);
                     thread::sleep(ROOM_WITHIN / 40)
                 }
-                outcome => return outcome,
+                Err(OperatorError::StationNeeded(_)) if may_retry() => thread::sleep(ROOM_WITHIN / 40),
+                outcome => return outcome.doing(format_args!("create session {}", session.plan.name)),
             }
         }
     }
 
     /// Creates a session, as an operator would.
     pub fn create(&self, session: &Session) -> Result<(), Error> {
+        self.ask_to_create(session).doing(format_args!("create session {}", session.plan.name))
+    }
+
+    fn ask_to_create(&self, session: &Session) -> Result<(), OperatorError> {
         let &Session { number, seed, ref plan, .. } = session;
         let load = &plan.load;
         let cores = (load.input_rate() * load.compute_us / 1e6) as f32;
@@ -115,7 +122,7 @@ impl World {
         };
         let mut operator = self.operator.lock();
         // Sessions start side by side, and faults begin only after the warm-up.
-        let spec = operator.begin_creating(&new).doing(format_args!("create session {}", plan.name))?;
+        let spec = operator.begin_creating(&new)?;
 
         let (id, cell) = (spec.id(), operator.cell());
         self.fleet.created(number, id, cell, spec.founders);
