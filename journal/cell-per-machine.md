@@ -50,6 +50,9 @@ A fault first starts all its victims, one at a time, so that none can miss it. T
 **A wrong guess: small loads make small sessions.** At 20 inputs a second, a session still took about 0.35 cores of hosts and lab, and 1,800 packets a second. Ten labs with one each collapsed on five shared cores, and served 65% of their inputs.
 All their 20,518 reports of bookings arrived. So the fleet cannot be rehearsed on one machine with real sessions, only the lab's own part of it.
 
+**120 labs on one machine** met, agreed on the layout, and had all their hosts listening. They then filled the disk while creating sessions, at about 160 MB each, and were ended. So nothing beyond that point was rehearsed with more than ten.
+A machine's `share.json` had 88 kB after 40 s, and 26 kB with gzip. We estimate 1 MB and 0.25 MB for 15 minutes.
+
 ## The plan
 
 `statite plan scenarios/fleet-cells.toml --machine cores=8,memory_gib=32,log_disk_gib=8,disk_gib=24 --machines 120` takes 14 s. The labs need no forecast in this layout.
