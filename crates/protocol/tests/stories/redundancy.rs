@@ -10,7 +10,7 @@ use statite_sky::{Crossing, QueuedRepair};
 use crate::stage::{Disk, Fate, Link, Stage, is_raft};
 
 /// Every log has been trimmed, so a newcomer needs a base.
-fn trimmed() -> Stage {
+pub fn trimmed() -> Stage {
     let mut stage = Stage::serving();
     stage.payload = "a long input, so that the log soon outgrows its base and is trimmed";
     stage.run_until("the logs are trimmed", |stage| {
@@ -24,7 +24,7 @@ fn has_base(stage: &mut Stage, host: usize) -> bool {
 }
 
 /// The host comes back with an empty disk, and can fetch nothing.
-fn empty(stage: &mut Stage, host: usize) {
+pub fn empty(stage: &mut Stage, host: usize) {
     let before = stage.status(0).unwrap().crew.voters;
     stage.restart_with(host, Disk::default());
     stage.hosts[host].transfers_stalled = true;
