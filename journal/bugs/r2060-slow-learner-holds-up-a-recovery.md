@@ -12,4 +12,4 @@ From 2 s after the time for objections, only a member that is hot counts. Turns 
 That host would have caught up sooner with a new base. Clients wait for it, or for the next host to rise.
 
 ## Tests
-That seed, in `so_does_a_set_whose_app_calls_named_services`. It has no story, so nothing guards it once the seed drifts.
+That seed, in `so_does_a_set_whose_app_calls_named_services`. `a_crew_whose_host_in_range_is_far_behind_is_confirmed_from_afar` tells it as a story.

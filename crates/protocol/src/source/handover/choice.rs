@@ -5,10 +5,10 @@ use std::time::Duration;
 use super::{Handover, Phase};
 use crate::context::Context;
 use crate::member::Member;
-use crate::source::Source;
 use crate::source::follower_tracker::Follower;
 use crate::source::pipeline::Pipeline;
 use crate::source::placement::Placement;
+use crate::source::{CATCH_UP_WITHIN, Source};
 use crate::timing::HAND_OVER_AFTER_COMPLAINT;
 use crate::{MemberId, MoveCause, Time};
 
@@ -164,9 +164,14 @@ impl Handover {
             serving_since.is_none() && !member.copy().is_some_and(|copy| is_starting || copy.is_hot(now));
         if is_cold || placement.window(ctx.host.id, now) < URGENT_WINDOW {
             let is_running = |follower: &Follower| follower.current(now).is_some_and(|it| !it.is_paused);
-            let &(best, _) = lasting.max_by_key(|&&(it, follower)| {
+            let best = lasting.max_by_key(|&&(it, follower)| {
                 (self.would_serve(now, member, it, follower), is_running(follower), window(it))
-            })?;
+            });
+            // A hot host that is out of range can at least confirm the recovery (R2320).
+            let holds_up_recovery = is_cold
+                && !member.consensus.crew().is_confirmed()
+                && now >= member.consensus.objections_until + CATCH_UP_WITHIN;
+            let &(best, _) = best.or(candidates.first().filter(|_| holds_up_recovery))?;
             return Some((best, MoveCause::Unfit));
         }
         if pipeline
