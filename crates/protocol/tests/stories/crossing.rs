@@ -43,7 +43,8 @@ fn the_pause_is_three_far_hops_unprepared_one_prepared_and_two_near_ones_through
     let prepared = Crossing { via_site: false, ..THROUGH_THE_SITE };
     let pauses =
         [None, Some(prepared), Some(THROUGH_THE_SITE)].map(|it| cross(&mut approaching(it), |_, _| ()));
-    for (pause, light) in pauses.into_iter().zip([3 * FAR - 2 * HOP, FAR, 2 * HOP]) {
+    // A far voter's early note hides all of the stations' round trip, and a near one's only half.
+    for (pause, light) in pauses.into_iter().zip([3 * FAR - 3 * HOP, FAR, 2 * HOP]) {
         assert!(pause.abs_diff(light) < HOP, "{pauses:?}");
     }
 }
