@@ -26,9 +26,9 @@ class Site:
         self.cluster.start(*self.cluster.hosts)
         self.session = self.cluster.create("job", apps.from_text((machine.FILES / "mirror.wat").read_text()))
         self.cluster.wait_until_whole(self.session)
-        self.radios = [Radio(self.cluster, RADIO_PORT + place, piece=1024) for place in range(2)]
+        self.radios = [Radio(self.cluster, RADIO_PORT + place) for place in range(2)]
         for radio, station in zip(self.radios, stations.names, strict=True):
-            radio.terminal = stations.address(station)
+            radio.terminal, radio.piece = stations.address(station), 1024
 
     def start(self, *flags: str, stations: int = 1, token: str | None = None) -> Driver:
         addresses = ["{}://{}:{}/v1/session".format(self.scheme, *radio.address) for radio in self.radios[:stations]]

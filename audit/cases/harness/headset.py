@@ -68,9 +68,11 @@ class Listener:
 class Radio:
     """The way down can be delayed, and both ways limited. A connection that has faded carries nothing more, and is not closed."""
 
-    def __init__(self, cluster, port=RADIO_PORT, piece=16384):
+    # A limited link passes on so many bytes at a time.
+    piece, bytes_a_second_up, upgrades = 16384, None, 0
+
+    def __init__(self, cluster, port=RADIO_PORT):
         self.address, self.terminal = (cluster.ground_ip, port), cluster.address("t0")
-        self.piece, self.bytes_a_second_up, self.upgrades = piece, None, 0
         self.delay_down_s, self.bytes_a_second_down = 0, None
         self.is_faded, self.fades, self.kept_open = False, 0, []
         in_background(self.accept, socket.create_server(self.address))
