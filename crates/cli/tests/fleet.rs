@@ -171,3 +171,28 @@ fn a_cell_for_each_machine_refuses_what_it_cannot_show() {
         assert_eq!(machine.0.wait().unwrap().code(), Some(2));
     }
 }
+
+#[test]
+fn the_other_cells_finish_when_a_machine_is_lost_and_the_run_fails() {
+    const MACHINES: usize = 3;
+    let out = tempfile::tempdir().unwrap();
+    let sets = [
+        "--set=fleet={layout='cell-per-machine', bare_path_lead='0s'}",
+        "--set=sessions=[{count=3}]",
+        "--set=load={state_mib=2, video_rate=5, telemetry_rate=35}",
+        "--set=faults=[]",
+        "--set=expect={timing=false}",
+        "--set=sky.speedup=1",
+        "--duration=6s",
+    ];
+    let mut machines: Vec<_> =
+        (0..MACHINES).map(|machine| start_among(MACHINES, 7480, machine, out.path(), &sets)).collect();
+    await_line(&mut machines[2], "offering load");
+    drop(machines.remove(2));
+    let codes: Vec<_> = machines.iter_mut().map(|machine| machine.0.wait().unwrap().code()).collect();
+    assert_eq!(codes, [Some(1), Some(0)]);
+    let (code, whole) = report(out.path(), 0..MACHINES);
+    assert_eq!((code, &whole["stopped_early"]), (Some(1), &Value::Bool(false)));
+    assert_eq!(whole["inputs"]["served"], whole["inputs"]["offered"]);
+    assert!(whole["violations"].to_string().contains("machine 2 was lost"), "{}", whole["violations"]);
+}
