@@ -3,6 +3,12 @@
 //! Bases for one receiver go one after another, at the rate that all of them need together. Sending them
 //! concurrently would load the links equally, but each base would be older on arrival, and all their cuts would
 //! be in memory at once.
+//!
+//! - A donor sends one receiver's bases one after another, at the rate that all their deadlines need. Those that go over
+//!   parallel links also go one after another. Once a base has been cut, only a voter's base or a late one may overtake it. A
+//!   successor's late base goes before any standby's. On busy links, bases queue.
+//! - If the donor is lost, the next starts again, since no two cut the same bytes. But if over half had arrived, and had
+//!   taken over 7 s, it sends only the pages that differ from those.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -3,6 +3,20 @@
 //! An input is served once it is acknowledged and its outputs have arrived. After a fault, only an input that was
 //! offered since then counts, however many older ones are served. A backlog with no fault behind it is no cause for a
 //! refusal, so the client looks for the two signs of one: no source answers its hellos, or the source has lost a member.
+//!
+//! After a fault, only the service of an input that was offered since then prevents a refusal.
+//!
+//! - There are two signs of a fault: no source has answered the client's hellos for 350 ms, or the source says that a member
+//!   has been silent for as long, or was replaced by an election.
+//! - If only older inputs are being served when the refusal is due, its reason is `Behind`. It lasts until a new input is
+//!   reached.
+//! - Outputs that a refused client has missed end its refusal. If they keep its inputs from being served for 1.8 s, it is
+//!   refused as `Behind`.
+//! - A gap in service with neither sign may be a long turn. Steady progress through a backlog ends it.
+//! - Each message from the source repeats the clock reading of the client's latest hello, so a message that was long on its
+//!   way postpones nothing.
+//! - A client that was behind reports the refusal up to 0.4 s sooner, since a source goes on answering for that long after it
+//!   has lost its crew.
 
 use std::collections::VecDeque;
 use std::ops::Range;

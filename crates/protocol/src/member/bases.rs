@@ -1,4 +1,8 @@
 //! The bases on a member's disk, and the one that is being fetched or saved.
+//!
+//! A member saves a new base once its log has grown by half the state's size, or by up to the whole size on a host that has
+//! few sessions or sets within 60 s. It also does once replay would take over 1 s and over 60 ms for each MiB of state, since
+//! a recovery waits for that.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

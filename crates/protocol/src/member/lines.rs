@@ -2,6 +2,31 @@
 //!
 //! A copy that needs a share `load` of a core gains on the log only with the rest of that core. Lines take the same time
 //! whatever the app computes. They must be asked for before the copy runs anything, so its load is mostly an estimate.
+//!
+//! There are two kinds of delta sync.
+//!
+//! **By lines.** The donor keeps the cut that it sent. When asked, it compares its memory with that, and sends the 16-byte
+//! lines that differ, the ledger and the header. That takes the same time whatever the app computes.
+//!
+//! - A learner asks for the cut to be kept if its host's speed trial says that replay would take over half a second. It asks
+//!   for lines before it has run anything, and again while each round halves its backlog.
+//! - If its base came over a full link, it takes lines only if it needs 60% of a core or more. They would hold up other
+//!   sessions' bases.
+//! - A donor keeps such cuts for 10 s, if its copies leave memory for them. Without the cut, the learner replays. If a round
+//!   breaks off, it loads its base again.
+//!
+//! **By pages.** This is for a copy that no donor has a cut of: one that was built from its own disk, or has fallen behind.
+//! Its speed is measured as it replays. If replay would take too long, it sends its page hashes and gets the pages that
+//! differ. Lines can follow. If the transfer breaks off, it loads its own base again.
+//!
+//! - Too long means 1.5 s for a copy that needs at least 60% of a core. It means 2.5 s for any other copy, or after a delta
+//!   sync that gained nothing. The limit is higher where a delta sync would be slow too: over a link of low capacity, and
+//!   just after an outage.
+//! - No copy makes a delta sync while its source works through a backlog. A copy that has been hot before always replays if
+//!   it is under 0.8 s behind.
+//! - A host whose copy needs 97% of a core or more is excluded, unless the source is already out of range. A source that
+//!   cannot keep up with its inputs hands over. The only possible standby is first given 15 s to recover. A learner that is
+//!   too slow still takes the place of a voter that drains, if no other host in range can.
 
 use std::time::Duration;
 

@@ -3,6 +3,16 @@
 //! It is a *margin* for stalls, plus twice the longest recent gap between the leader's messages to that follower. The
 //! margin follows the crew's round trips, the host's own stalls, and its false alarms. Only round trips that would
 //! leave it no lease take a timeout beyond the default. See `journal/fitting-timeouts.md`.
+//!
+//! The timeout in figures:
+//!
+//! - It is twice the longest recent gap between the source's messages, plus a margin of at least 40 ms.
+//! - The margin is at least twice the crew's longest recent round trip, and three times the host's longest recent stall. It
+//!   doubles whenever one of the host's sources is deposed while alive, and falls back over 3 minutes.
+//! - A host's stalls and false alarms count for at most 150 ms, unless the other voters report as much. In a term's first
+//!   second the margin is at least that.
+//! - The timeout is 400 ms until a round trip has been measured, while no other voter's copy could serve sooner, and while
+//!   messages go through the site. It is more only if round trips exceed 267 ms: 1.5 of those, up to 1 s.
 
 use std::time::Duration;
 

@@ -6,6 +6,18 @@
 //!
 //! An estimate is enough to keep a copy from starting. A source that is serving is stopped only if the host has
 //! measured that work is delayed.
+//!
+//! | When | The host |
+//! |---|---|
+//! | Its copies would need over 75% of its cores, or their jobs have waited over 10 ms on average for 0.75 s | Declines new sessions, and reports that it has no room, so that sources look elsewhere |
+//! | They need over 86% by the estimate, or have been seen to get less than they need | Pauses followers, and standbys after them. A paused copy keeps its log, its base and its vote |
+//! | Only sources are left, and they still get less than they need | Pauses those that need the most time for the least state. Each hands over if a follower can take it, and otherwise refuses its clients as `overloaded` |
+//!
+//! The host acts once copies have got less than they need for 0.75 s if its own cores are too few, or for 4 s if other work
+//! has taken them. Time during which cores are idle, or the whole process is stalled, is not counted. Copies restart one at a
+//! time as processor time becomes free. A copy that is far behind catches up by a delta sync, once its source has stopped. A
+//! source is never paused if it is alone on its host, or too slow even with a core to itself. It applies back-pressure to its
+//! clients instead.
 
 use std::time::Duration;
 

@@ -4,6 +4,34 @@
 //! consensus. A planned swap waits until the learner has its base, and its copy has caught up. One
 //! that replaces a lost voter waits only for the log, so it takes a few round trips, unless that would
 //! leave fewer than two bases. So does one that keeps a majority from flying out of reach.
+//!
+//! The less a voter is worth, the less the learner needs that replaces it.
+//!
+//! | The voter | The learner needs |
+//! |---|---|
+//! | Is hot | A base, and to be hot |
+//! | Is not hot | A base, and to have replayed to the log's end once |
+//! | Has no base | A base |
+//! | Is lost | A current log. It needs a base too if the voters would otherwise have fewer than two |
+//! | Will be out of reach in 8 s, as will most voters, while the state is on a host that stays | The same. The host that stays then has a majority, however long it takes to catch up |
+//! | Is out of range, as are the source and every hot voter | To be hot and in range, whatever the sky advises |
+//!
+//! A *repair* is the fetching of a base by a voter that has none, or by the learner that is to replace a lost voter.
+//!
+//! - A repair starts at once and goes ahead of planned bases, unless repairs must take turns. It is sent as fast as the links
+//!   allow.
+//! - No base can be cut during a turn. So if a batch has lately run for over 250 ms, or one has been under way for 1 s, a
+//!   newcomer's log begins at the voters' stored bases. If it is to replace a voter, a donor sends one of those from its
+//!   disk. The newcomer stores that first, and loads it afterwards.
+//! - A newcomer whose log began later cannot use a stored base. If no base has begun to reach it for 1 s, it leaves and joins
+//!   again, provided that the other voters are a majority without it.
+//! - A repair goes before long turns, on both of its hosts. A turn that has run for over 25 ms, and has had to share its
+//!   core, sleeps in proportion to the processor time that repairs are using, for at most seven eighths of the time. That
+//!   holds for new turns and for replay, and does not count against a turn's time limit.
+//! - A voter that has come no nearer to a base for 30 s is replaced, if another host is in range. It is also allowed the time
+//!   that other sessions' bases should take on its links. So is any member whose fetches have failed for 5 s. Either is
+//!   passed over for two minutes, or until no other host is left. It is also tried again if the source sets before then, and
+//!   has no successor that stays 10 s longer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -6,6 +6,10 @@
 //!
 //! Jitter also delays reports, but a lower rate would not help. A queue grows or drains over several reports, while
 //! jitter makes single ones stand out from both their neighbours. So that much delay is tolerated.
+//!
+//! **A client that has been refused** sends only hellos until a source answers. Its backlog is then paced, so that it does
+//! not delay other sessions. The rate starts at 2 MiB a second, grows while followers' reports come back promptly, and falls
+//! when they show a queue of 4 ms beyond the path's jitter. Those turns also wait for other sessions' turns on the host.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -3,6 +3,12 @@
 //! The comparison favours staying. The source's waits are taken tick by tick and must add up, while a follower is
 //! judged by its worst of the last seconds, doubled. Its copy's waits for a core count against a follower, and not
 //! against the source: a move frees no core, since the copy stays. So hosts that are all busy do not replace each other.
+//!
+//! A source that limps hands over to a voter in range. It limps if its inputs keep waiting for its stalls, its slower
+//! processor or its links, over twice as long as they would have at that voter's worst in the last second or two. It goes
+//! once such waits add up to 240 ms. One stall is never enough, and waiting for a core does not count. If its successor limps
+//! at once too, the session stays there for a minute. No planned handover goes to a host that limps, until the source is
+//! about to set.
 
 use std::time::Duration;
 

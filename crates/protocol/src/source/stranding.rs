@@ -1,5 +1,8 @@
 //! A log that grows faster than its link carries it would fly out of reach with the source, and the successor could
 //! then never take over. So the source stops its turns while there is still time for the rest to cross.
+//!
+//! That is once the log has been so far behind for 1 s. Turns start again if the successor catches up with over 10 s to
+//! spare. A source with no link to the successor that could carry the log also moves the votes before it fences.
 
 use std::time::Duration;
 

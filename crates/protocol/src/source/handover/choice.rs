@@ -1,4 +1,7 @@
 //! When to stop for a fence, and for whom.
+//!
+//! A successor that hears no client at all, or that has just given the session up because clients complained, is a last
+//! resort. It is used only if the source must leave, and at the end of the source's window any other is preferred.
 
 use std::time::Duration;
 
