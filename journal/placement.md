@@ -92,3 +92,24 @@ On a busy machine, under the reference sky: 0.6 ms and 90 KiB to build, 8 ms for
 
 The audit saw a seeded successor lose its seat just before it became mandatory, and be invited straight back. Holding a seated successor's place for 20 s longer looked like
 the cure, but `statite plan` then needed more bases and not fewer: 223 against 218 for the farm, and 7,727 against 7,699 for the fleet.
+
+## The rules in brief
+
+The costs are in [`cost.rs`](../crates/sky/src/placement/cost.rs). Under a fast sky each margin has a minimum in real seconds, in [`timing.rs`](../crates/sky/src/placement/timing.rs).
+
+- **The successor** starts the cheapest chain of handovers over the next 15 to 20 minutes. Long hops, stays under a
+  minute, short overlaps and gaps all add to the cost. Each session also has its own pseudo-random preference among planes, which spreads the load.
+- **The fence** falls in the 40 s that end 8 s before the source sets, at an instant that differs by session.
+- **The crew** gains the successor a minute before the fence. The two voters besides the source must also provide a near voter and a
+  standby in range. Keeping a member needs no new base, so the crew changes only when one of these would be missing.
+- **Links** add to the cost too, by the share of the remaining time that a base would need, queued behind those that other sessions have [booked](../docs/protocol.md#sharing-links).
+  A base starts early enough to have twice the time that it needs. Across low-capacity links, the successor's own standby gets its base from the successor before the fence.
+  If the links are full the fence is brought forward, since the log then crosses in the other direction.
+- **A new session** starts on the host that is the source of the least state, among those that placement rates well.
+- **The donor** of a base is the member whose route to the new member takes the least link time. The source is the donor only
+  if that avoids one low-capacity link or three fast ones, or if no projection is hot.
+- **Planes.** One member is kept outside the plane of the other two, so that a disk outlives the loss of a plane. The
+  other two usually share one, because neighbours in a plane make the shortest hops. Losing that plane stops the session
+  until it is back, and if its disks are gone, so is what only they held. `spread_planes` accepts more bases and longer hops to put about half of crews in three planes, where 7% are by default.
+- **A source that must leave** goes to a member in range if its clients are waiting. If it can still serve, as in a
+  drain, it seeds a near host first. Across a gap it goes to the next host to rise.
