@@ -183,3 +183,63 @@ Not tried: a source so busy that it takes two ticks together, a source that limp
 | `flipped_memory.c` | Yes. It flips the same bits. That the crash which prompted it was the test's own is likely, and not proved |
 | Three fingerprints of stored types | They changed with no new version, which holds only because version 6 is unreleased |
 | Calibrated hosts, for K370 | They are faster under load than they were, so `slow-sky.toml`'s figures cannot be compared with earlier ones |
+
+## Early notes, the HTTP API and TLS
+A model that wrote none of this code gave the checker jobs, transient outputs, presence and named services again, and added the last turn of a close. Its stations can now use TLS, and its cluster can go from version 6 to 7 amid the faults.
+The checker caught each of 11 corruptions of a record, four of them in calls and transient outputs. Its checks of jobs and of presence were not tried on a corrupted record. The verdicts are model-labelled. The machine was shared, so no limit on time was judged.
+
+| Binary | Runs | Faults drawn | Acknowledged inputs | Calls | Jobs' results | Plain closes |
+|---|---|---|---|---|---|---|
+| `4575be64`, with the earlier checker | 4 | 92 | 109,865 | | | |
+| `4575be64` | 16 | 276 | 429,569 | 8,814 | 29,498 | 161 |
+| The same code, raised to version 7 one process at a time | 6 | 132 | 160,121 | 3,186 | 12,177 | 18 |
+| With O2420's fix, and closes aimed at power cuts | 2 | 78 | 18,119 | 482 | 1,496 | 71 |
+| With early notes, at up to 500 inputs a second over links of up to 10 ms. Two runs had TLS, and two a raise | 6 | 86 | 375,475 | 7,157 | 21,425 | 3 |
+
+No input was lost, no output was wrong and no effect was applied twice. No call reached the ordinary server twice, no result was false, and the secret was in no log, base, save, command's output or console's page.
+Of 19,639 calls, 15,565 were answered, 2,895 were not sent and 1,133 were unknown. The rest were open at a close. Each job had one result, which its chain's arguments give.
+In five runs without faults, with 335 terms, no watcher missed any of 215,952 transient outputs, and no job lost its state in the four whose count allows for chains that began without one.
+The runs with the extended checker had 65 power cuts, 33 more in which any hosts' disks went back, and starts on 180 old, 93 empty and 27 damaged disks. `--disks-are-current` was given 26 times, each after disks had been spoilt.
+
+- Four runs were flagged for a missing last turn, in five closes. That is [O2420](bugs/o2420-close-skips-the-last-turn.md).
+- One was flagged for a founding that a kill had interrupted. The script closed it by force before the restore was repeated, and now repeats first.
+- One stopped because the script gave no `--disks-are-current` for sessions that it was closing, after a station's disk had gone back.
+- Three took 20 to 62 s to serve everybody again. Their clients were behind backlogs, of which one was congested by the script's own bursts, on a machine with a load of several hundred. The other two were not traced.
+
+### The HTTP API
+Six backends created sessions through two servers, let clients in, revoked one and closed them, and repeated what failed. Some sent a request three times at once, and some raced two keys for a name.
+Seven runs had 456 such sessions, 7,084 requests and 122 faults of hosts, stations and servers. No key gave two sessions, no list lacked an open session or had a closed one, and no revoked client had a later input acknowledged.
+
+- One run left three sessions for an operator: [O2421](bugs/o2421-repeated-create-leaves-a-session.md).
+- In another, a backend gave up on a request after 0.3 s, and its repeat got `name_taken`. The first attempt was still running, and created its session 5 s later, once the name's holder had closed. So a 409 does not speak for an earlier attempt that got no answer.
+
+### Aimed runs
+| What was tried | Result |
+|---|---|
+| With early notes, both stations' syncs take 80 ms, or one's 30 ms, or the followers' 80 ms | No acknowledgement or output came sooner than such a sync allows, at either station or a terminal, also across moves |
+| The JavaScript client sends about 24,000 live and ordinary inputs through 18 kills, freezes and cuts | Each ticket was reported once, as sent or dropped, and truly. No useless frame was sent |
+| An app in JavaScript with 735 jobs and 149 calls, through 17 moves and faults, and then a last turn with two calls | Each had one true result |
+| 19 malformed or odd answers that repeat the secret, and nine spoilt secret files | It stayed out of the app and the disks, except as a header's name or in UTF-16 |
+| A close while inputs are held, a client is congested or no host is in range, and a last turn that traps | The app had its last turn. The trap kept the session as `unsaved` |
+| `save`, `upgrade`, `resume` and `close` with `--all`, on 12 sessions with awkward names, while hosts die | As documented, but for the names of repeated saves |
+| `create --from` with 11 bad files, and then killed and raced while a host and a station restart | Each name had one session |
+| The console, with foreign `Host` headers, and while hosts die and return | It followed `status`. One page called all four stations silent while three of five hosts were dead and the machine's load was in the hundreds, which did not recur |
+| About 35 malformed requests to the API, 600 idle connections, and its credential given to commands | Each was refused with a reason, or served as documented |
+| A station's certificate is replaced by nine files, six of them bad, and 700 peers stall its handshake | Its headset was never dropped, and a new one was served |
+
+Not tried: calls over HTTPS, jobs and calls from Rust, the C# client, the API across a change of keys, and both stations put back.
+
+**Noticed and left alone.**
+- When `save --all` is repeated, a session's good save is in `NAME-ID.2`, and `NAME-ID` keeps the unconfirmed one. Only `index.tsv` says so.
+- A chain of jobs that began without its state loses it again at every move, and is told each time.
+- A secret that a server repeats as a header's name reaches the app in lower case.
+- A certificate with a byte order mark, or with text after its last line, is refused. `session create` takes an empty name, which the API refuses.
+
+### Are the changed tests as strict?
+| Change | Verdict |
+|---|---|
+| An unprepared crossing pauses for one near hop less, in `crossing.rs` | Yes. It has the same tolerance on both sides, around a shorter pause |
+| Alerts' series, in `metrics.rs` | Yes. A label that a rule names may now be one of several, as stations' series need, and stations' pages are checked too |
+| The simulator's operator discards a session that has missed its last turn | It would pass a return of O2420 that the close owned up to. A story and a case demand the turn itself |
+| The lab tries a creation again if a station was late | It is only the set-up, and a failure that lasts still fails the run |
+| The cases' radio, stations' format 4, and the planted upgrade | Yes. They follow new options, a new version and moved lines |
