@@ -197,14 +197,14 @@ The checker caught each of 11 corruptions of a record, four of them in calls and
 | With early notes, at up to 500 inputs a second over links of up to 10 ms. Two runs had TLS, and two a raise | 6 | 86 | 375,475 | 7,157 | 21,425 | 3 |
 
 No input was lost, no output was wrong and no effect was applied twice. No call reached the ordinary server twice, no result was false, and the secret was in no log, base, save, command's output or console's page.
-Of 19,639 calls, 15,565 were answered, 2,895 were not sent and 1,133 were unknown. The rest were open at a close. Each job had one result, which its chain's arguments give.
+Of 19,639 calls, 15,565 were answered, 2,895 were not sent and 1,133 were unknown. The rest were open when their session or run ended. Each job had one result, which its chain's arguments give.
 In five runs without faults, with 335 terms, no watcher missed any of 215,952 transient outputs, and no job lost its state in the four whose count allows for chains that began without one.
 The runs with the extended checker had 65 power cuts, 33 more in which any hosts' disks went back, and starts on 180 old, 93 empty and 27 damaged disks. `--disks-are-current` was given 26 times, each after disks had been spoilt.
 
 - Four runs were flagged for a missing last turn, in five closes. That is [O2420](bugs/o2420-close-skips-the-last-turn.md).
 - One was flagged for a founding that a kill had interrupted. The script closed it by force before the restore was repeated, and now repeats first.
 - One stopped because the script gave no `--disks-are-current` for sessions that it was closing, after a station's disk had gone back.
-- Three took 20 to 62 s to serve everybody again. Their clients were behind backlogs, of which one was congested by the script's own bursts, on a machine with a load of several hundred. The other two were not traced.
+- Three took 20 to 62 s to serve everybody again. In the worst, the script's own bursts of output had congested the session, on a machine with a load of several hundred. The other two were not traced.
 
 ### The HTTP API
 Six backends created sessions through two servers, let clients in, revoked one and closed them, and repeated what failed. Some sent a request three times at once, and some raced two keys for a name.
@@ -217,7 +217,7 @@ Seven runs had 456 such sessions, 7,084 requests and 122 faults of hosts, statio
 | What was tried | Result |
 |---|---|
 | With early notes, both stations' syncs take 80 ms, or one's 30 ms, or the followers' 80 ms | No acknowledgement or output came sooner than such a sync allows, at either station or a terminal, also across moves |
-| The JavaScript client sends about 24,000 live and ordinary inputs through 18 kills, freezes and cuts | Each ticket was reported once, as sent or dropped, and truly. No useless frame was sent |
+| The JavaScript client sends about 24,000 live inputs, among ordinary ones, through 18 kills, freezes and cuts | Each ticket was reported once, as sent or dropped, and truly. No useless frame was sent |
 | An app in JavaScript with 735 jobs and 149 calls, through 17 moves and faults, and then a last turn with two calls | Each had one true result |
 | 19 malformed or odd answers that repeat the secret, and nine spoilt secret files | It stayed out of the app and the disks, except as a header's name or in UTF-16 |
 | A close while inputs are held, a client is congested or no host is in range, and a last turn that traps | The app had its last turn. The trap kept the session as `unsaved` |
