@@ -4,15 +4,14 @@ Trigger: a power cut after the founders have stored the session, and before a st
 """
 
 import signal
+from pathlib import Path
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, wait, wait_for
+from harness import Cluster, api, apps, case, demand, expected_to_fail, machine, need, wait, wait_for
 
 NAME = "cut-short"
 
 
-@case("O2421", seconds=45)
-@expected_to_fail("the first attempt stays")
-def after_a_power_cut() -> None:
+def cut_short() -> tuple[Cluster, Path]:
     cluster, app = Cluster(start=False), apps.notes()
     cluster.environment = {"LD_PRELOAD": machine.library("sync_takes_time"), "SYNC_MS": "300"}
     cluster.start(*cluster.hosts)
@@ -32,10 +31,31 @@ def after_a_power_cut() -> None:
     cluster.stations.start(*cluster.stations.names)
     cluster.start(*cluster.hosts)
     wait_for(lambda: "no station has a record" in (cluster.show(NAME).get("waits_for") or ""), "the recovery to stop", every=0.2)
-    session = cluster.create(NAME, app)
+    return cluster, app
+
+
+def demand_only(cluster: Cluster, session: str) -> None:
     need(cluster.show(NAME).get("id") == session, "the name does not lead to the repeat's session")
 
     def others() -> list[str]:
         return [each["state"] for each in cluster.sessions() if each["id"] != session and each["state"] != "closed"]
 
     demand(wait(lambda: not others(), 20, 1), f"the first attempt stays as {others()}: {cluster.attempt('status').text}")
+
+
+@case("O2421", seconds=45)
+def after_a_power_cut() -> None:
+    cluster, app = cut_short()
+    demand_only(cluster, cluster.create(NAME, app))
+
+
+@case("O2421", seconds=45)
+@expected_to_fail("the first attempt stays")
+def repeated_through_the_api() -> None:
+    cluster, app = cut_short()
+    first = cluster.show(NAME)["id"]
+    api.offer(cluster, "echo", app)
+    session = api.expect(api.Server(cluster).call("create_session", **api.request(NAME)), 201).id
+    said = cluster.attempt("status").text
+    demand(f"{NAME} is " not in said and (first in said or len(cluster.sessions()) == 1), f"status leads to the wrong session: {said}")
+    demand_only(cluster, session)

@@ -41,9 +41,21 @@ pub fn table(sky: &Sky, sessions: &[SessionSurvey], unheld: &[Unheld]) -> String
 
 /// A line for each session that waits for something.
 pub fn waiting(sessions: &[SessionSurvey], unheld: &[Unheld]) -> String {
-    let held = sessions.iter().filter_map(|it| Some((&it.status().name, it.state_name(), waits_for(it)?)));
-    let all = held.chain(unheld.iter().map(|it| (&it.name, it.state_name(), it.waits_for())));
-    all.map(|(name, state, what)| format!("\n{} is {state}, and waits for {what}", printable(name))).collect()
+    let held = sessions.iter().map(|it| (&it.status().name, it.id(), it.state_name(), waits_for(it)));
+    let all = Vec::from_iter(
+        held.chain(unheld.iter().map(|it| (&it.name, it.id, it.state_name(), Some(it.waits_for())))),
+    );
+    let line = |(name, id, state, what): &(&String, _, _, Option<String>)| {
+        let what = what.as_ref()?;
+        // A command that is given that name could act on the other.
+        Some(match all.iter().any(|it| it.0 == *name && it.1 != *id) {
+            true => format!(
+                "\nSession {id} is {state}, and waits for {what}. Give that id, since another session has its name"
+            ),
+            false => format!("\n{} is {state}, and waits for {what}", printable(name)),
+        })
+    };
+    all.iter().filter_map(line).collect()
 }
 
 /// It has the keys of [`json`], with null for what only a host could say.
