@@ -15,6 +15,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Confirming a recovery](confirming-a-recovery.md) | A recovered session always waits for a client and the outside service. The model check refuted four of six shortcuts |
 | [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
 | [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
+| [TLS at stations](tls-at-stations.md) | They serve it themselves, and a renewal that is wrong changes nothing |
 | [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes shortened the median and lengthened the pause, and were not kept |
 | [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
@@ -160,6 +161,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [One run on many machines](fleet.md) | The first machine aims each fault, and every machine carries out its part |
 | [The labs of a fleet](labs.md) | They share one secret, authenticate all that they exchange, and can rejoin a run |
 | [Running the 600 sessions](fleet-600.md) | One run on 216 machines served every input safely, and missed the limits on the pause, on catching up and on refusals |
+| [One cell for each machine](cell-per-machine.md) | Each machine is a cluster of one cell, and machines share only the links and their bookings |
 | [The app's half of the cost](the-apps-half.md) | NaNs are checked only where they show, small loops are unrolled, and long sums stay in registers |
 | [Cheaper bases](cheaper-bases.md) | Used memory serves the next base, packets gather, and a base whose donor is lost is resumed |
 | [What a sync asks of the disk](requests-of-a-sync.md) | A log makes one write and a station two. The metadata is the file system's own |
