@@ -50,7 +50,8 @@ def results(report: Any) -> list[str]:
 def dead_hosts_fail_no_command() -> None:
     cluster, first, names = large_sky(), counter(1), [f"turbine {number}" for number in range(9)]
     ids = {names[0]: cluster.create(names[0], first)}
-    for bad in [[], [{"name": "a"}, {"name": "a"}], [{"name": "a"}, {"name": "b", "site": "nowhere"}], [{"name": "a", "sight": "farm"}]]:
+    good = {"name": "a"}
+    for bad in [[], [good, good], [good, {"name": "b", "site": "nowhere"}], [{**good, "sight": "farm"}]]:
         demand(create_from(cluster, bad, first) == (2, None), f"{bad} was not refused")
     status, report = create_from(cluster, [{"name": name} for name in names], first)
     demand((status, results(report)) == (0, ["skipped"] + 8 * ["done"]), f"they were not created: {report}")
@@ -83,7 +84,8 @@ def a_silent_crew_keeps_its_name() -> None:
     cluster.kill(*cluster.members(session))
     status, report = create_from(cluster, [{"name": "job"}, {"name": "other"}], app)
     demand((status, results(report)) == (1, ["failed", "untried"]), f"the name was given away: {report}")
-    demand([(row["id"], row["state"]) for row in cluster.sessions()] == [(session, "silent")], f"the list is {cluster.sessions()}")
+    listed = [(row["id"], row["state"]) for row in cluster.sessions()]
+    demand(listed == [(session, "silent")], f"the list is {listed}")
 
     cluster.stations.forget()
     status, report = create_from(cluster, [{"name": "job"}], app)
