@@ -57,5 +57,6 @@ def repeated_through_the_api() -> None:
     api.offer(cluster, "echo", app)
     session = api.expect(api.Server(cluster).call("create_session", **api.request(NAME)), 201).id
     said = cluster.attempt("status").text
-    demand(f"{NAME} is " not in said and (first in said or len(cluster.sessions()) == 1), f"status leads to the wrong session: {said}")
+    is_clear = f"{NAME} is " not in said and (first in said or len(cluster.sessions()) == 1)
+    demand(is_clear, f"status leads to the wrong session: {said}")
     demand_only(cluster, session)
