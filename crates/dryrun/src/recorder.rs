@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use statite_check::Floor;
+use statite_lab::Seedings;
 use statite_protocol::{Crew, Exclusion, Notice, Term};
 use statite_sky::{HostId, Window};
 
@@ -42,6 +43,7 @@ pub(crate) struct SessionRecord {
     /// It has been refused, and its client still has a backlog.
     pub is_behind: bool,
     floor: Floor,
+    seedings: Seedings,
     pub latencies: Latencies,
 }
 
@@ -78,7 +80,9 @@ impl<'a> Recorder<'a> {
 
     pub fn on_notice(&mut self, now: Duration, number: usize, host: HostId, notice: &Notice) {
         self.tell(now, number, format_args!("{host}: {notice:?}"));
-        let SessionRecord { report, source, crew, hot, seeded, floor, .. } = &mut self.sessions[number];
+        let SessionRecord { report, source, crew, hot, seeded, floor, seedings, .. } =
+            &mut self.sessions[number];
+        seedings.note(now, host, notice);
         match *notice {
             Notice::TookOver { fenced_from, .. } => {
                 let is_hopeless = !self.setup.can_run(&self.setup.sessions[number], host, now);
@@ -158,7 +162,8 @@ impl<'a> Recorder<'a> {
 
     /// Counts a late successor for each source that is about to set with no hot copy on a host that stays.
     pub fn look(&mut self, now: Duration, windows: &[Vec<Window>]) {
-        for (session, record) in self.setup.sessions.iter().zip(&mut self.sessions) {
+        for (number, session) in self.setup.sessions.iter().enumerate() {
+            let record = &mut self.sessions[number];
             let own = windows[session.site.0 as usize].iter().find(|it| Some(it.host) == record.source);
             let is_due = |set: &Duration| {
                 *set <= now + self.margin && *set != record.judged && now < self.setup.inputs(session).end
@@ -166,11 +171,33 @@ impl<'a> Recorder<'a> {
             let Some(set) = own.map(|window| window.set).filter(is_due) else { continue };
             record.judged = set;
             let stay = self.setup.sky.in_range(session.site, set + Duration::from_millis(1));
-            record.report.late_successors += u32::from(!stay.iter().any(|it| record.hot.contains(&it.host)));
+            if !stay.iter().any(|it| record.hot.contains(&it.host)) {
+                record.report.late_successors += 1;
+                self.tell(now, number, format_args!("late successor"));
+            }
         }
     }
 
-    pub fn into_reports(self) -> Vec<SessionReport> {
+    /// Holds each seeding to promise 13, as a real run does, but excuses none for a fault.
+    fn judge_catch_ups(&mut self, number: usize) {
+        let (setup, limits) = (self.setup, self.setup.scenario.limits());
+        let seedings = &self.sessions[number].seedings;
+        for seeding in seedings.finish(number as u32, setup.sessions[number].site, &setup.sky, |_, _| false) {
+            let report = &mut self.sessions[number].report;
+            report.longest_catch_up_s = report.longest_catch_up_s.max(seeding.catch_up_s().unwrap_or(0.0));
+            if let Err(why) = seeding.judge(&limits) {
+                report.late_catch_ups += 1;
+                self.tell(
+                    Duration::from_secs_f64(seeding.based_s),
+                    number,
+                    format_args!("late catch-up: {why}"),
+                );
+            }
+        }
+    }
+
+    pub fn into_reports(mut self) -> Vec<SessionReport> {
+        (0..self.sessions.len()).for_each(|number| self.judge_catch_ups(number));
         let report = |it: SessionRecord| SessionReport {
             median_above_floor_ms: it.latencies.median_ms(),
             ..it.report

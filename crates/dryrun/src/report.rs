@@ -104,6 +104,9 @@ impl fmt::Display for Report {
         writeln!(f, "state never refused        {:.0}%", 100.0 * self.share_never_refused())?;
         writeln!(f, "longest wait of an input   {:.2} s", self.longest_wait_s())?;
         writeln!(f, "late successors            {}", self.sum(|it| it.late_successors))?;
+        let longest = self.sessions.iter().map(|it| it.longest_catch_up_s).fold(0.0, f64::max);
+        let late = self.sum(|it| it.late_catch_ups);
+        writeln!(f, "late catch-ups             {late}, and the longest of all took {longest:.1} s")?;
         writeln!(f, "hosts passed over          {} {passed_over:?}", passed_over.values().sum::<u32>())?;
         writeln!(f, "handed to a hopeless host  {}", self.sum(|it| it.handed_to_hopeless))?;
         let (bases, wasted) = (self.sum(|it| it.bases), self.sum(|it| it.bases_to_slow_hosts));

@@ -30,6 +30,10 @@ pub struct SessionReport {
     /// If it closes, the hosts that still have a copy or a base of it at the end.
     pub left_behind: Option<u32>,
     pub late_successors: u32,
+    /// The new copies that broke promise 13.
+    pub late_catch_ups: u32,
+    /// From a copy's having its base to its being hot.
+    pub longest_catch_up_s: f64,
     /// By reason.
     pub passed_over: BTreeMap<String, u32>,
     /// How often a host that cannot keep up with it became its source.

@@ -58,3 +58,4 @@ pub use fault_injector::{FaultInjector, Processor};
 pub use faults::FaultRecord;
 pub use fleet::{Place, Secret};
 pub use lab::{Handle, Lab, Options};
+pub use seedings::Seedings;

@@ -12,7 +12,7 @@ const URGENT: Duration = Duration::from_secs(2);
 
 /// The seedings of one session.
 #[derive(Default)]
-pub(crate) struct Seedings {
+pub struct Seedings {
     /// Each host's latest seeding.
     open: BTreeMap<HostId, SeedingTimes>,
     done: Vec<(HostId, SeedingTimes)>,

@@ -25,7 +25,7 @@ impl Seeding {
         Some(self.hot_s? - self.based_s)
     }
 
-    pub(crate) fn judge(&self, limits: &Limits) -> Check {
+    pub fn judge(&self, limits: &Limits) -> Check {
         let (host, limit) = (self.host.0, limits.catch_up_s);
         let Some(hot) = self.hot_s else {
             return Err(format!("host {host} had its base and never became hot"));
