@@ -59,7 +59,7 @@ pub(crate) struct Costs {
 
 impl Costs {
     pub fn new(load: &Load, demand: &SessionDemand) -> Self {
-        let step = STEP.as_secs_f64().max(statite_sky::x(0)).min(LARGEST_INPUT / load.bytes_per_second());
+        let step = STEP.as_secs_f64().min(LARGEST_INPUT / load.bytes_per_second());
         // An input of a slow session stands for no less than one real one.
         let step = step.max(1.0 / load.input_rate()).min(Scenario::LONGEST.as_secs_f64());
         Self {

@@ -49,13 +49,12 @@ pub(crate) struct Network<'a> {
     streams: HashMap<StreamId, Stream>,
     /// Live and bulk bytes.
     pub sent: [u64; 2],
-    pub flows: HashMap<(usize, HostId, HostId), u64>,
 }
 
 impl<'a> Network<'a> {
     pub fn new(setup: &'a Setup) -> Self {
         let (links, numbers, routes, streams) = Default::default();
-        Self { setup, links, numbers, routes, streams, sent: [0; 2], flows: HashMap::new() }
+        Self { setup, links, numbers, routes, streams, sent: [0; 2] }
     }
 
     /// Sends `bytes` evenly over `spread`. They are lost if there is no route.
@@ -132,17 +131,6 @@ impl<'a> Network<'a> {
         stream.last_arrival = stream.last_arrival.max(now + delay + whole);
         agenda.at(stream.last_arrival, message.event);
         self.carry(id, message.bytes, now, message.spread);
-    }
-
-    pub fn full(&mut self) -> Vec<(LinkBytes, Vec<((usize, HostId, HostId), u64)>)> {
-        let mut on = BTreeMap::<usize, Vec<_>>::new();
-        for (key, bytes) in std::mem::take(&mut self.flows) {
-            let way = self.routes.get(&(key.1, key.2, RouteNumber::QUICKEST)).and_then(|it| it.way.as_ref());
-            for &n in way.iter().flat_map(|it| &it.1) {
-                on.entry(n).or_default().push((key, bytes));
-            }
-        }
-        on.into_iter().map(|(n, f)| (LinkBytes { live: f.iter().map(|it| it.1).sum(), ..self.links[n].carried }, f)).collect()
     }
 
     pub fn held_bytes(&self, id: StreamId) -> u64 {

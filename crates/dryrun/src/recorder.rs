@@ -34,7 +34,7 @@ pub(crate) struct SessionRecord {
     source: Option<HostId>,
     /// The newest that any member has applied.
     pub crew: Option<Crew>,
-    pub hot: BTreeSet<HostId>,
+    hot: BTreeSet<HostId>,
     /// When the last source that was checked for a hot successor sets.
     judged: Duration,
     /// Hosts that have had a base, and have not been found too slow since.

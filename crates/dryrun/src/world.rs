@@ -139,23 +139,6 @@ impl<'a> World<'a> {
         self.env.overhead = overhead.collect();
         self.terminals.iter_mut().for_each(|terminal| terminal.look(&self.env));
         self.env.recorder.look(now, &windows);
-        if now.as_millis() % 2000 == 0 {
-            for (link, mut flows) in self.env.network.full() {
-                let share = link.live as f64 / 2.0 / link.bytes_per_second as f64;
-                if share > 0.75 {
-                    flows.sort();
-                    let mut line = format!("LINK {:.0} {}>{} {share:.2}", now.as_secs_f64(), link.from.0, link.to.0);
-                    for ((s, from, to), bytes) in flows {
-                        let r = &self.env.recorder.sessions[s];
-                        let votes = r.crew.iter().flat_map(|it| &it.voters).any(|it| it.host() == to);
-                        let fetching = self.process(to.in_cell(self.env.setup.sessions[s].cell)).is_some_and(|it| it.is_fetching(self.terminals[s].session));
-                        let state = if r.hot.contains(&to) { "hot" } else if fetching { "fetch" } else { "cold" };
-                        line += &format!(" {}:{}>{}:{}{state}:{:.1}", r.report.name, from.0, to.0, if votes { "V" } else { "L" }, bytes as f64 / 2e6);
-                    }
-                    println!("{line}");
-                }
-            }
-        }
         self.env.agenda.after(LOOK_EVERY, Event::Look);
     }
 

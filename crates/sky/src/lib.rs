@@ -46,10 +46,3 @@ pub use sites::{Location, Place, SiteList};
 pub use sky::{Sky, Window};
 pub use spare_routes::RouteNumber;
 pub use station_id::{BadStationId, StationId};
-
-pub fn x(n: usize) -> f64 {
-    static X: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-        (0..16).map(|n| std::env::var(format!("X{n}")).map_or(0.0, |it| it.parse().unwrap())).collect()
-    });
-    X[n]
-}

@@ -149,9 +149,8 @@ impl Process {
             PeerBody::Forwarded(forwarded) => forwarded.append.entries.len(),
             _ => 0,
         };
-        let step = || env.setup.sessions[env.numbers[&message.session]].costs.step.min(STEP.max(Duration::from_secs_f64(statite_sky::x(0))));
+        let step = || env.setup.sessions[env.numbers[&message.session]].costs.step.min(STEP);
         let spread = if (1..=STEADY_ENTRIES).contains(&entries) { step() } else { Duration::ZERO };
-        if entries > 0 { *env.network.flows.entry((env.numbers[&message.session], self.id.host, to)).or_default() += bytes; }
         let stream = StreamId { from: self.id, to, lane: Lane::Live(message.session.0[0] % LANES) };
         let event = HostEvent::Input(Input::Peer { from: self.id.host, message });
         let event = Event::Host { to: to.in_cell(self.id.cell), life: None, event };
