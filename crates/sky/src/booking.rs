@@ -16,7 +16,7 @@ pub struct Booking {
     /// The session's salt.
     pub session: u64,
     pub log_bytes_per_second: u64,
-    /// The links that its log crosses.
+    /// The links that its log crosses, each as often as it does.
     pub log_links: Vec<LinkId>,
     pub bases: Vec<BookedBase>,
     /// Its source and its successor.

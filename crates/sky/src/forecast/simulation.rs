@@ -370,13 +370,14 @@ impl<'a> Session<'a> {
 
     fn logs(&self) -> impl Iterator<Item = Flow> {
         self.crew.iter().flat_map(|crew| {
-            crew.members().map(|to| {
-                let (from, to) = match crew.log_paths.iter().find(|(host, _)| *host == to) {
-                    Some(&(_, LogPath::From(member))) => (member, to),
-                    Some(&(_, LogPath::Over(link))) => link,
-                    None => (crew.source, to),
+            crew.members().flat_map(|to| {
+                let (from, (near, far)) = match crew.log_paths.iter().find(|(host, _)| *host == to) {
+                    Some(&(_, LogPath::From(member))) => (member, (to, to)),
+                    Some(&(_, LogPath::Over(link))) => (crew.source, link),
+                    None => (crew.source, (to, to)),
                 };
-                Flow { from, to, mbit: self.demand.log_mbit }
+                let legs = [(from, near), (near, far), (far, to)].into_iter().filter(|(from, to)| from != to);
+                legs.map(|(from, to)| Flow { from, to, mbit: self.demand.log_mbit })
             })
         })
     }
