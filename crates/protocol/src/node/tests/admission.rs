@@ -217,3 +217,14 @@ fn a_host_tells_a_recovery_that_it_has_joined_only_if_it_has_joined_that_crew() 
     assert_eq!([told(2, me, 2), told(2, me, 2)], [Some(member(2)); 2]);
     assert_eq!([told(2, restarted(0), 2), told(2, me, 1), told(4, me, 2)], [None; 3]);
 }
+
+#[test]
+fn a_host_tells_sources_that_it_has_no_room_for_as_long_as_it_drains() {
+    let mut alone = Alone::empty();
+    alone.handle(Input::Trial(crate::Speed::REFERENCE, crate::Cores::UNLIMITED));
+    for drains in [false, true, false] {
+        alone.node.operate(ms(0), Request::Drain(drains));
+        let [PeerBody::Speed(report)] = &alone.hear(1, PeerBody::AskSpeed)[..] else { panic!("no report") };
+        assert_eq!(report.room == crate::Room::NONE, drains);
+    }
+}
