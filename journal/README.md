@@ -15,6 +15,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Confirming a recovery](confirming-a-recovery.md) | A recovered session always waits for a client and the outside service. The model check refuted four of six shortcuts |
 | [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
 | [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
+| [TLS at stations](tls-at-stations.md) | They serve it themselves, and a renewal that is wrong changes nothing |
 | [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes shortened the median and lengthened the pause, and were not kept |
 | [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
@@ -35,6 +36,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Restoring a saved session](restoring.md) | The operator's machine replays the save and uploads an ordinary base |
 | [Names in the cluster file](stable-names.md) | Sites and hosts have stable names, and an edit that would change their meaning is refused |
 | [Commands on many sessions](many-sessions.md) | Each session goes through the command for one, and a second run carries on |
+| [An HTTP API](http-api.md) | It has a credential of its own, and calls what the commands call. Stations remember each request to create a session |
 | [Watching a fleet](watching-a-fleet.md) | The console asks what `status` asks, and says how old and how whole its answer is |
 | [Upgrading a running cluster](upgrading-a-running-cluster.md) | A build speaks two versions, and a session uses the later only once it has committed it |
 | [Changing a running cluster](configuration.md) | The cluster file is signed and versioned, and every process takes a newer one from any peer |

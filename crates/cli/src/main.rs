@@ -1,5 +1,6 @@
 //! The `statite` command. Each subcommand is one file in `commands`, with its `Args` and its `run`.
 
+mod api;
 mod cluster_files;
 mod commands;
 mod console;
@@ -17,6 +18,7 @@ mod scenario_args;
 mod server;
 mod service_args;
 mod story;
+mod tls_args;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
