@@ -50,14 +50,14 @@ def check(rises_after_s):
     move(cluster, client, 0)
     time.sleep(rises_after_s)
 
-    began = time.time()
+    began, earlier_moves = time.time(), cluster.log(0).count("why: TooSlow")
     client.stream(RATE, apps.steps(steps))
     wait(lambda: client.source != 0, LASTS_S)
     stayed = time.time() - began
     wait(lambda: client.offered - client.acknowledged < 10, 20)
     waited = longest_wait(client, began)
     # A source that leaves promptly keeps no input waiting for long.
-    need(waited >= 0.2 or "why: TooSlow" in cluster.log(0), "host 0 kept up")
+    need(waited >= 0.2 or cluster.log(0).count("why: TooSlow") > earlier_moves, "host 0 kept up")
     demand(
         stayed <= 10 or waited <= 2,
         f"the session stayed on the slow host for {stayed:.0f} s, and an input waited {waited:.1f} s",
