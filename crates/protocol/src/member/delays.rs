@@ -14,7 +14,7 @@ use crate::{MemberId, Time, Usage};
 pub(crate) struct TurnTime {
     /// Seconds of processor time, seconds by the clock, and turns. Each order counts for less as more work follows it.
     sums: [f32; 3],
-    longest_by_clock: RecentMax,
+    longest_running: RecentMax,
 }
 
 impl TurnTime {
@@ -25,7 +25,7 @@ impl TurnTime {
         let kept = Self::SPAN / (Self::SPAN + busy.as_secs_f32());
         let order = [running.as_secs_f32(), busy.as_secs_f32(), turns as f32];
         self.sums = std::array::from_fn(|at| self.sums[at] * kept + order[at]);
-        self.longest_by_clock.note(now, self.per_turn(self.sums[1]).unwrap_or_default());
+        self.longest_running.note(now, self.running().unwrap_or_default());
     }
 
     /// Without its waits for a core.
@@ -33,8 +33,11 @@ impl TurnTime {
         self.per_turn(self.sums[0])
     }
 
-    fn longest(&self, now: Time) -> Option<Duration> {
-        self.longest_by_clock.get(now).or(self.per_turn(self.sums[1]))
+    /// The source leaves if its own turns take twice this. So it must need twice the processor time that this copy
+    /// lately has at most, and more than this copy now takes by the clock.
+    fn for_comparison(&self, now: Time) -> Option<Duration> {
+        let running = self.longest_running.get(now).or(self.running())?;
+        Some(running.max(self.per_turn(self.sums[1])? / 2))
     }
 
     fn per_turn(&self, seconds: f32) -> Option<Duration> {
@@ -46,7 +49,7 @@ impl Member {
     pub fn delays(&self, ctx: &Context) -> MemberDelays {
         MemberDelays {
             stall: ctx.host.delays.stall(ctx.now),
-            turn: self.copy().and_then(|copy| copy.meter.turn_time.longest(ctx.now)),
+            turn: self.copy().and_then(|copy| copy.meter.turn_time.for_comparison(ctx.now)),
             to_other_voter: self.pings.get(ctx.now),
         }
     }

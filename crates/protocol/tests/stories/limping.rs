@@ -161,6 +161,28 @@ fn a_backlog_does_not_hide_that_the_source_stutters() {
     assert_eq!(fences(&stage), [MoveCause::TooSlow]);
 }
 
+/// On real hosts the turns of a follower take up to three times as long by the clock as on the processor.
+#[test]
+fn the_followers_waits_for_a_core_do_not_hide_that_the_source_limps() {
+    for is_throttled in [true, false] {
+        let mut stage = Stage::serving();
+        for host in &mut stage.hosts {
+            (host.turn_cost, host.core_wait) = (Duration::from_micros(300), Duration::from_micros(200));
+        }
+        stage.run(500);
+        if is_throttled {
+            (stage.hosts[0].turn_cost, stage.hosts[0].core_wait) =
+                (Duration::from_micros(500), Duration::ZERO);
+        }
+        for elapsed in 0..800 {
+            stage.hosts[0].frozen = !is_throttled && elapsed % 60 >= 10;
+            (0..2).for_each(|_| stage.offer());
+            stage.run(1);
+        }
+        assert_eq!(fences(&stage), [MoveCause::TooSlow], "throttled: {is_throttled}");
+    }
+}
+
 #[test]
 fn one_stall_now_and_then_moves_nothing() {
     let mut stage = Stage::serving();

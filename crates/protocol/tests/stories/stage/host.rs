@@ -82,6 +82,8 @@ pub struct Host {
     pub set_aside: Vec<Position>,
     /// What a turn costs here. A restart forgets it.
     pub turn_cost: Duration,
+    /// The part of that which is a wait for a core.
+    pub core_wait: Duration,
     /// The size that its copy reports. A restart forgets it.
     pub state_bytes: u64,
     /// How many milliseconds a base takes to get here once it has been cut.

@@ -239,7 +239,7 @@ impl statite_simhost::Host for Surroundings<'_> {
         (app.defect, app.has_room) = (host.defect, host.has_room_for_checkpoints);
         Some(copy.work(job, |_, turns| {
             let busy = host.turn_cost * turns;
-            Usage { busy, running: busy, state_bytes: host.state_bytes }
+            Usage { busy, running: busy - host.core_wait * turns, state_bytes: host.state_bytes }
         }))
     }
 
