@@ -49,6 +49,10 @@ impl SyncTimes {
         self.slow_period_at(now).map_or(Duration::ZERO, |(first, last)| last.since(first))
     }
 
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.longest_wait(now) > SLOW
+    }
+
     /// Whether a write has waited for so long that the disk is probably taking none.
     pub fn is_stalled(&self, now: Time) -> bool {
         self.longest_wait(now) > STALLED_AFTER

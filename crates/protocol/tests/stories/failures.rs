@@ -359,6 +359,17 @@ fn a_source_whose_disk_hangs_hands_over_and_is_replaced() {
     assert_eq!(stage.voters(source), Some(vec![1, 2, 3]));
 }
 
+/// This log fills the room for unsynced entries before the disk counts as stalled.
+#[test]
+fn one_whose_turns_have_stopped_for_its_disk_hands_over_at_once() {
+    let mut stage = Stage::serving();
+    stage.payload = "long ".repeat(5000).leak();
+    stage.run(500);
+    stage.hosts[0].disk_stalled = true;
+    stage.run(3000);
+    assert!(stage.source() != Some(0) && stage.worst_wait < 150, "an input waited {} ms", stage.worst_wait);
+}
+
 /// The next source may be about to set.
 #[test]
 fn but_not_while_it_has_room_for_what_it_cannot_sync() {

@@ -46,6 +46,27 @@ fn the_app_has_its_answers_and_no_more_inputs_however_long_an_open_call_takes_an
     }
 }
 
+/// Known issue T2200: the process cannot know what the earlier one's outputs weigh, and takes the close for congestion
+/// that those have caused.
+#[test]
+#[should_panic(expected = "neither served nor refused")]
+fn a_new_process_is_refused_within_2_s_if_the_hosts_are_lost_just_after_a_close_has_begun() {
+    let (mut stage, earlier, _) = with_an_open_call(500);
+    stage.send(earlier, "unconfirmed");
+    stage.settle(earlier);
+    stage.run(100);
+    stage.quit(earlier);
+    let outputs = stage.processes[earlier].outputs.len();
+    let pid = stage.reopen(earlier, 3, outputs);
+    stage.settle(pid);
+    begin_close(&mut stage);
+    stage.send(pid, "too late");
+    stage.run(440);
+    (0..3).for_each(|host| stage.kill(host));
+    stage.run(1560);
+    assert!(stage.processes[pid].refusal().is_some(), "neither served nor refused");
+}
+
 #[test]
 fn the_app_has_its_answers_after_a_kill_or_a_power_cut_during_the_close() {
     for fault in [Stage::restart_source, Stage::cut_power] {

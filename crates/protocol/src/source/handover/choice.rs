@@ -13,6 +13,7 @@ use crate::source::pipeline::Pipeline;
 use crate::source::placement::Placement;
 use crate::source::{CATCH_UP_WITHIN, Source};
 use crate::timing::HAND_OVER_AFTER_COMPLAINT;
+use crate::wire::Report;
 use crate::{MemberId, MoveCause, Time};
 
 /// A successor this close behind adds almost nothing to the pause.
@@ -176,6 +177,18 @@ impl Handover {
                 && now >= member.consensus.objections_until + CATCH_UP_WITHIN;
             let &(best, _) = best.or(candidates.first().filter(|_| holds_up_recovery))?;
             return Some((best, MoveCause::Unfit));
+        }
+        // Its turns have stopped for its own disk, so clients cannot wait for the advised successor, or for a good moment.
+        if ctx.host.sync_times.is_behind(now) && member.consensus.is_backed_up(ctx) {
+            let would_do_better = |&&(it, follower): &&(MemberId, &Follower)| {
+                let works = |it: &Report| !it.is_disk_stalled && it.slow_disk_for.is_zero() && !it.is_paused;
+                follower.current(now).is_some_and(works) && self.would_serve(now, member, it, follower)
+            };
+            if let Some(&(best, _)) =
+                lasting.clone().filter(would_do_better).max_by_key(|(it, _)| window(*it))
+            {
+                return Some((best, placement.early_cause(ctx).unwrap_or(MoveCause::TooSlow)));
+            }
         }
         if pipeline
             .zip(member.ledger())
