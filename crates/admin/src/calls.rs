@@ -2,6 +2,23 @@
 //!
 //! A [`Call`] is one message on [`LANE`], encoded by [`statite_protocol::wire`], and gets one [`Reply`].
 //! A connection has at most one call outstanding. Every call may be repeated safely.
+//!
+//! Creating a session takes three steps with each of three hosts: `PutBundle` unless it `HasBundle`; `Reserve`, which
+//! yields a member identity; and `Found`, with a session spec that names all three identities. The session's id is the
+//! hash of that spec, so a creation that is retried elsewhere makes another session, never a second crew. If one host
+//! declines, `CancelReservation` frees the room that the others have reserved.
+//!
+//! Restoring a session differs after `Reserve`. The spec names the session's ancestors. `PutBase` sends its first base
+//! in parts, with a `Renew` of the reservation every 5 s, and `FoundFromBase` makes that base durable before it founds.
+//! The base lies at entry 1 of term 1, and the log starts after it. The session then runs nothing until it is made the
+//! owner of its state. `Inspect` reads a session's record of that, `LogOwner` writes it to an open session's log, and
+//! `StoreOwner` to a closed one's tombstone. Both are answered with `Pending`, and repeated, until the record is
+//! durable. `Callers` reads the rejections of every session with that state, and `LogRejections` gives them to the next
+//! owner in the same way. A stopped session with unanswered effects is closed by `AnnounceClose`, another reading of
+//! `Callers`, and `CloseAsAnnounced`, so that it and a new owner never both call the service.
+//!
+//! A host passes a `StationRequest` on to a station. `Announce` records a session's name before `Found`, `Record` adds
+//! to its facts, and `Read` finds records.
 
 use std::collections::BTreeSet;
 use std::time::SystemTime;

@@ -3,6 +3,32 @@
 //! A state and the sessions restored from it have one owner at a time, and only the owner may run turns. The
 //! next owner is recorded in the present owner's log or tombstones, and then at every station of both sessions' sites.
 //! If those have lost their records, the hosts of the earlier owners that lead to it have to answer too.
+//!
+//! To restore or resume, an operator:
+//!
+//! 1. Founds the new session, if there is one. It runs no turn and sends no effect, so an owner is always a session
+//!    that exists and can be asked.
+//! 2. Finds the newest owner that any station, log or tombstone shows, and has it record who owns the next epoch. If it
+//!    is open, that is a note in its log, which its source refuses unless the session is stopped. If it is closed, the
+//!    record goes into those of its tombstones that answer, from which a station can be refilled.
+//! 3. Writes the same record at every station of that owner's site and then of the new owner's, in order. A station
+//!    keeps the first record of each epoch, so rivals meet at the first.
+//! 4. Logs it in each other copy that has not started, so that a stalled operator cannot start that.
+//! 5. Logs in the new owner the rejections that other sessions have had of its unanswered effects. An effect that was
+//!    rejected must not be called again, since it would be applied after later ones. Each owner since the effect was
+//!    made must show a confirmed log or tombstone, or be closed with no such rejection at any of its stations. If the
+//!    records skip an epoch, every host must answer.
+//! 6. Logs the record in the new owner, which runs.
+//!
+//! If the operator stops halfway, the owner is a session that is not running, and a later operator can take the state
+//! from it in the same way.
+//!
+//! ## When stations have lost their records
+//!
+//! The tombstones then decide who owns a closed session's state. They are written one at a time in the order of their
+//! hosts, and a write that is found half done is finished first. Every last voter must answer, and neither an empty
+//! disk nor a copied tombstone has a vote. Without a confirmed log or a committed close, every host must answer, and
+//! none may show a copy that can run or is lost.
 
 use std::collections::BTreeSet;
 use std::thread;

@@ -2,6 +2,17 @@
 //!
 //! This is the only way in which a session ends without an operator's word, so it needs proof that the session has never
 //! been seen to run, and never will be. Finding no mark proves neither.
+//!
+//! The proof has three parts:
+//!
+//! 1. Every station of the site still has the record that the first command made, and none has noted the session. A
+//!    record that was refilled does not count. If all answer and none knows of a cell or founders, one such record is
+//!    enough.
+//! 2. Twice and 5 s apart, its founders hold nothing of it, or only what a power cut left of its founding.
+//! 3. Once the next command has passed its other checks, every station refuses the session a first note. If one has
+//!    noted it meanwhile, the command fails and the session carries on.
+//!
+//! Only then is the session recorded as closed.
 
 use std::time::Duration;
 

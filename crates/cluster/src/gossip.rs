@@ -1,6 +1,12 @@
 //! How the configuration spreads over connections that exist anyway.
 //!
 //! A host states what it has when a connection opens, and again when that changes. Whoever lacks something asks for it.
+//!
+//! A host sends `Have` on lane 31 when a connection opens and when its version changes. A peer that lacks something
+//! sends `Want`, a client as a datagram, and gets an `Offer` of signed cluster files: the newest, any that revoke more
+//! or add a key, and those in which each retired key added its successor. A station sends `Have` for the version that
+//! it started with, or that a command last told it to pass on. A host sends `Want` at once to a station that it does
+//! not list.
 
 use std::collections::BTreeSet;
 

@@ -3,6 +3,22 @@
 //! The keys are exported from the TLS session of the two hosts' own connection, so nobody else can read or
 //! forge an envelope, and it means nothing once that connection has ended. A message's lane and number are
 //! never repeated on a connection, and make the nonce.
+//!
+//! A host may also send an *envelope* with a copy of a message to a forwarder or a station, in the message's own lane.
+//! The forwarder checks that `from` is the sender, and passes it to `via`. If `via` is not `to`, that host passes it on
+//! in lane 16, which is sent before all others. Numbers are little-endian.
+//!
+//! | Bytes | |
+//! |---|---|
+//! | 0 to 11 | The hosts `from`, `to` and `via` |
+//! | 12 | The lane |
+//! | 13 to 20 | The message's sequence number in that lane on the connection from `from` to `to`, from 0 |
+//! | 21 to 28 | The sequence number of the session's previous message there, which must be delivered first |
+//! | 29 on | The message under AES-128-GCM, with the bytes before as associated data |
+//!
+//! The key is exported from that connection's TLS session, with the label `EXPORTER-statite-envelope` and one byte of
+//! context: 1 if the sender accepted the connection, and 0 if it dialled. The nonce is the lane four times, and then
+//! the sequence number. A message is delivered once, from the lane or from an envelope.
 
 use bytes::{Buf, BufMut, Bytes};
 use quinn_proto::Connection;

@@ -1,4 +1,12 @@
 //! What each end of a shared connection keeps of the tokens on it, and what the two tell each other about them.
+//!
+//! - A station's credential entitles it to no session. Each client has a numbered *slot*, for which a control datagram
+//!   presents the token's certificate, with its signature of a value exported from that TLS session. The host judges
+//!   it as it would in a handshake, and the token must be of the station's site. It checks one token a millisecond at
+//!   most, and forgets one that has been silent for 20 s.
+//! - Every message begins with its slot, in 32 bits. Slot 0 is the station's own.
+//! - A datagram is the byte 1, then pieces, each after a 16-bit length, then any zeros. A piece has the format of the
+//!   fragments. A message is cut wherever a packet ends, so that every packet of a tick but the last is full.
 
 use std::collections::BTreeMap;
 use std::time::Instant;

@@ -4,6 +4,9 @@
 //! it. But the old source then needs seconds to build a copy, so failures in a row would use up every hot host in
 //! range. For a while after one, a source therefore keeps a checkpoint and the entries since. That doubles the app's
 //! memory and takes as long as copying it, which is why it is not always done.
+//!
+//! That lasts for 5 s, on whichever host is the source. It takes a new checkpoint once the turns since have used 100 ms
+//! of processor time, or 2 ms for each MiB of state if that is more.
 
 use std::time::Duration;
 

@@ -6,6 +6,10 @@
 //!
 //! Anybody can begin a handshake and never finish it. So the room is shared out by address: the address that has most
 //! gives way, and waits longest.
+//!
+//! A port begins one handshake every 2 ms. At most 256 wait or are in progress, each for at most 3 s; past half of
+//! that, callers must first answer a Retry. When there is no room, the address that has most gives way to another, and
+//! the address that has fewest in progress is taken first. Among callers at one address, chance decides.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};

@@ -3,6 +3,12 @@
 //! They cost less than QUIC's because they repair nothing and control no congestion. Every packet reports the newest that has
 //! arrived from the other end. If a report shows a gap or is late, what is unreported goes on the lanes' streams, and so does
 //! all that follows, until a probe finds the path sound again. See `journal/own-packets.md`.
+//!
+//! Ends send datagrams, and lanes' messages of up to 256 KiB, in packets of our own, which begin with `ff 6c`. These
+//! are sealed with AES-128-GCM under keys exported from the connection, and a replay is dropped. Each reports the
+//! newest packet that has arrived, and the last gap. A report leaves within 4 ms of a message, and 20 ms of a datagram.
+//! After a gap, or a report that is 6 ms later than the fastest round trip allows, unreported messages go on their
+//! streams, and QUIC carries everything until a probe is answered in time. No probe leaves within 2 s of a loss.
 
 mod packet;
 mod reader;

@@ -2,6 +2,10 @@
 //!
 //! Each host lists its logs and tombstones once after the station starts. From then on it is asked only about sessions
 //! that have fallen silent while it was in their crew: they may have been closed, or have lost every disk.
+//!
+//! A station that was already listed when it started with an empty disk, and has seen no sign of a session from before
+//! then, has seen the site's whole life and needs no refill. So that an emptied one does not take itself for that, each
+//! host remembers one of the site's sessions, in memory, and names it to the next station.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

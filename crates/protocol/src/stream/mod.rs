@@ -2,6 +2,17 @@
 //!
 //! The protocol retransmits these itself, rather than leaving it to the transport, so that a lease
 //! gates every retransmission and a stream carries on from one host to the next.
+//!
+//! A sender repairs holes at once, and repeats its oldest item on a timer. An item of over 1,500 bytes may only be
+//! slow, so for that the timer raises `probe` and sends no payload. The receiver answers a new `probe` at once, and
+//! repeats the last one in each report. A repeat of any item raises it too, and counts as lost only if a report with
+//! that number or a later one still has the hole.
+//!
+//! At most 4,096 items are in flight, and as many bytes as the link has been seen to carry in the path's round trip
+//! plus 100 ms, or in two if that is over 200 ms: at least 12 KiB, and at most 256 KiB. What has arrived after a hole
+//! counts only towards the most. A sender that is held back by long round trips measures the path again, with a probe
+//! that it sends once all its items have arrived. On a link of under about 2 Mbit/s it does so only from 300 ms on.
+//! Each repeat of an item of 16 KiB or more halves the most for a while, down to 64 KiB.
 
 #[cfg(test)]
 mod duplex_tests;
