@@ -52,15 +52,20 @@ struct Waits {
 impl Waits {
     /// By how many seconds these exceed the `other`'s, and are noticeable. Causes are compared one by one, since a long
     /// queue takes long on any host, and would hide the stalls that have caused it.
-    fn beyond(self, other: Self) -> f32 {
+    ///
+    /// If the stall took most of the `span` since the last tick, an input meets another before it is answered, and a queue
+    /// may be growing. So all of it counts.
+    fn beyond(self, other: Self, span: Duration) -> f32 {
         let gain = |own: Duration, theirs: Duration, most: Duration| {
             own.saturating_sub(theirs.saturating_mul(2)).min(most).as_secs_f32()
                 - theirs.saturating_sub(own.saturating_mul(2)).as_secs_f32()
         };
-        gain(self.stall, other.stall, MOST_FOR_A_STALL)
+        let stall = gain(self.stall, other.stall, MOST_FOR_A_STALL);
+        let hardly_runs = stall > 0.0 && 4 * self.stall > 3 * span;
+        stall
             + gain(self.turns, other.turns, PATIENCE / 2)
             + gain(self.links, other.links, PATIENCE / 2)
-            - LATE.as_secs_f32()
+            - if hardly_runs { 0.0 } else { LATE.as_secs_f32() }
     }
 }
 
@@ -137,7 +142,7 @@ impl Source {
                 && !self.placement.is_excluded(it.host())
                 && !report.is_paused
                 && !report.is_disk_stalled;
-            could_serve.then(|| (it, own.beyond(theirs), is_news))
+            could_serve.then(|| (it, own.beyond(theirs, now.since(sampled_at)), is_news))
         };
         let best = voters().filter_map(gain).max_by(|a, b| a.1.total_cmp(&b.1));
         let usual = 2 * (ctx.host.delays.stall(now) + own.links) + LIMPING_FOLLOWER;

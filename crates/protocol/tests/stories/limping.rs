@@ -53,6 +53,17 @@ fn a_source_that_limps_hands_over_within_a_second() {
     }
 }
 
+/// With many sessions such a host falls ever further behind, so what it loses before it leaves is the longest wait.
+#[test]
+fn a_source_that_hardly_runs_hands_over_within_six_stalls() {
+    let mut stage = Stage::serving();
+    for elapsed in 0..370 {
+        stage.hosts[0].frozen = elapsed % 60 >= 10;
+        stage.run(1);
+    }
+    assert_eq!(fences(&stage), [MoveCause::TooSlow]);
+}
+
 #[test]
 fn a_source_whose_slow_disk_delays_nobody_stays() {
     let mut stage = Stage::serving();
