@@ -52,18 +52,24 @@ fn the_app_has_its_answers_and_no_more_inputs_however_long_an_open_call_takes_an
 #[should_panic(expected = "neither served nor refused")]
 fn a_new_process_is_refused_within_2_s_if_the_hosts_are_lost_just_after_a_close_has_begun() {
     let (mut stage, earlier, _) = with_an_open_call(500);
+    stage.processes[earlier].hoards = true;
     stage.send(earlier, "unconfirmed");
     stage.settle(earlier);
     stage.run(100);
     stage.quit(earlier);
     let outputs = stage.processes[earlier].outputs.len();
     let pid = stage.reopen(earlier, 3, outputs);
+    stage.processes[pid].hoards = true;
     stage.settle(pid);
-    begin_close(&mut stage);
+    stage.processes[pid].cut_off = true;
     stage.send(pid, "too late");
-    stage.run(440);
+    let sent = stage.now;
+    stage.run(400);
+    begin_close(&mut stage);
+    stage.processes[pid].cut_off = false;
+    stage.run(420);
     (0..3).for_each(|host| stage.kill(host));
-    stage.run(1560);
+    stage.run(sent + 2000 - stage.now);
     assert!(stage.processes[pid].refusal().is_some(), "neither served nor refused");
 }
 
