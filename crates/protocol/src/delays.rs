@@ -1,5 +1,6 @@
 //! When this host's process has lately not run, and how late its crews have been. All of its sessions share this.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -64,7 +65,8 @@ pub(crate) struct Delays {
     ran_at: Time,
     due: Option<Time>,
     stalls: RecentMax,
-    last_stall: Range<Time>,
+    /// The last, and those that ended in the two periods before it.
+    latest: VecDeque<Range<Time>>,
     /// Of its crews.
     lateness: RecentMean,
 }
@@ -79,7 +81,8 @@ impl Delays {
         let ran_at = std::mem::replace(&mut self.ran_at, now);
         if self.due.is_some_and(|due| now.since(due.max(ran_at)) > LEAST_STALL) {
             self.stalls.note(now, now.since(ran_at));
-            self.last_stall = ran_at..now;
+            self.latest.retain(|it| now < it.end + 2 * PERIOD);
+            self.latest.push_back(ran_at..now);
         }
     }
 
@@ -90,11 +93,17 @@ impl Delays {
 
     /// The length of the last stall, if it ended after `time`.
     pub fn stall_after(&self, time: Time) -> Duration {
-        self.last_stall.end.since(self.last_stall.start.max(time))
+        self.stalls_after(time).next().unwrap_or_default()
+    }
+
+    /// The same for each recent stall, newest first. A host that is swamped may stall many times in one round.
+    pub fn stalls_after(&self, time: Time) -> impl Iterator<Item = Duration> {
+        let later = self.latest.iter().rev().take_while(move |it| it.end > time);
+        later.map(move |it| it.end.since(it.start.max(time)))
     }
 
     pub fn running_for(&self, now: Time) -> Duration {
-        now.since(self.last_stall.end)
+        now.since(self.latest.back().map_or(Time::ZERO, |it| it.end))
     }
 
     /// A source and even its quickest voter are this late, so the cause is no one follower's.
@@ -125,6 +134,15 @@ mod tests {
         };
         assert_eq!([grace_after(60_000, 30), grace_after(500, 300)], [[0, 0]; 2]);
         assert_eq!(grace_after(60_000, 200), [3, 0]);
+    }
+
+    #[test]
+    fn every_stall_since_a_time_is_known() {
+        let mut delays = Delays::default();
+        delays.sleep_until(ms(0));
+        [50, 55, 60, 120, 125, 175].into_iter().for_each(|now| delays.wake(ms(now)));
+        assert_eq!(Vec::from_iter(delays.stalls_after(ms(70)).map(|it| it.as_millis())), [50, 50]);
+        assert_eq!(delays.stalls_after(ms(0)).sum::<Duration>().as_millis(), 160);
     }
 
     #[test]

@@ -142,10 +142,10 @@ impl Timeouts {
         Timeout::of(self.needed.max(DEFAULT_TIMEOUT))
     }
 
-    /// A leader that alone stalls must not keep the session by blaming its crew.
-    fn waited(&self, ctx: &Context, since: Time) -> Duration {
-        let stalled = if self.is_crew_unsteady { Duration::ZERO } else { ctx.host.delays.stall_after(since) };
-        ctx.now.since(since).saturating_sub(stalled)
+    /// A leader that alone stalls must not keep the session by blaming its crew. So up to `most` stalls are left out.
+    fn waited(&self, ctx: &Context, since: Time, most: usize) -> Duration {
+        let stalls = ctx.host.delays.stalls_after(since).take(if self.is_crew_unsteady { 0 } else { most });
+        ctx.now.since(since).saturating_sub(stalls.sum())
     }
 
     /// For a message that leaves now.
@@ -165,7 +165,9 @@ impl Timeouts {
             });
             self.sent.len() - 1
         });
-        let (gap, unanswered) = (self.waited(ctx, self.sent[place].at), self.waited(ctx, timed));
+        let gap = self.waited(ctx, self.sent[place].at, usize::MAX);
+        // The answers may have come during its last stall. It has had the chance to read any earlier ones.
+        let unanswered = self.waited(ctx, timed, 1);
         let sent = &mut self.sent[place];
         (sent.at, sent.longest_gap) = (ctx.now, sent.longest_gap.max(gap));
         let Some(for_crew) = self.for_crew else { return self.inherited.unwrap_or(limit) };
@@ -178,7 +180,7 @@ impl Timeouts {
     /// `is_answered` says whether a majority has now echoed a stamp.
     pub fn on_echo(&mut self, ctx: &Context, stamp: Time, is_answered: impl FnOnce(Time) -> bool) {
         if let Some(timed) = self.timed.take_if(|timed| *timed <= stamp && is_answered(*timed)) {
-            let took = self.waited(ctx, timed);
+            let took = self.waited(ctx, timed, usize::MAX);
             self.round_trips.note(ctx.now, took, ROUND_TRIPS_FADE_IN);
             self.for_crew = self.for_crew.map(|it| it.max(2 * took));
         }

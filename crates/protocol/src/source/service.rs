@@ -53,18 +53,18 @@ impl Waits {
     /// By how many seconds these exceed the `other`'s, and are noticeable. Causes are compared one by one, since a long
     /// queue takes long on any host, and would hide the stalls that have caused it.
     ///
-    /// If the stall took most of the `span` since the last tick, an input meets another before it is answered, and a queue
-    /// may be growing. So all of it counts.
-    fn beyond(self, other: Self, span: Duration) -> f32 {
+    /// The process has `stalled` for so long in the `span` since the last tick, of which `self` has the last stall. If that
+    /// is most of it, an input meets another stall before it is answered, and a queue may be growing. So all of it counts.
+    fn beyond(self, other: Self, stalled: Duration, span: Duration) -> f32 {
         let gain = |own: Duration, theirs: Duration, most: Duration| {
             own.saturating_sub(theirs.saturating_mul(2)).min(most).as_secs_f32()
                 - theirs.saturating_sub(own.saturating_mul(2)).as_secs_f32()
         };
         let stall = gain(self.stall, other.stall, MOST_FOR_A_STALL);
-        let hardly_runs = stall > 0.0 && 4 * self.stall > 3 * span;
-        stall
-            + gain(self.turns, other.turns, PATIENCE / 2)
-            + gain(self.links, other.links, PATIENCE / 2)
+        let hardly_runs = stall > 0.0 && 4 * stalled > 3 * span;
+        let times = if hardly_runs { stalled.div_duration_f32(self.stall) } else { 1.0 };
+        let stall = (times * stall).min(MOST_FOR_A_STALL.as_secs_f32());
+        stall + gain(self.turns, other.turns, PATIENCE / 2) + gain(self.links, other.links, PATIENCE / 2)
             - if hardly_runs { 0.0 } else { LATE.as_secs_f32() }
     }
 }
@@ -126,6 +126,7 @@ impl Source {
             links: voters().filter_map(lateness).min().unwrap_or_default(),
         };
 
+        let stalled = ctx.host.delays.stalls_after(sampled_at).sum();
         let gain = |(it, follower): (MemberId, &Follower)| {
             let report = follower.report.as_ref().filter(|it| it.lag.is_some_and(|lag| lag <= HOT))?;
             // No route between two followers is longer than the one through the source.
@@ -142,7 +143,7 @@ impl Source {
                 && !self.placement.is_excluded(it.host())
                 && !report.is_paused
                 && !report.is_disk_stalled;
-            could_serve.then(|| (it, own.beyond(theirs, now.since(sampled_at)), is_news))
+            could_serve.then(|| (it, own.beyond(theirs, stalled, now.since(sampled_at)), is_news))
         };
         let best = voters().filter_map(gain).max_by(|a, b| a.1.total_cmp(&b.1));
         let usual = 2 * (ctx.host.delays.stall(now) + own.links) + LIMPING_FOLLOWER;
