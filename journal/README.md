@@ -64,6 +64,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [More than one process on a host](cells.md) | Sessions are divided into cells, each a whole cluster under the same sky |
 | [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |
 | [Logs before bases](logs-before-bases.md) | A DSCP mark replaces probing for queues, where the sky's routers honour it |
+| [Logs go round a full link](logs-round-full-links.md) | A source sends a log by other hosts when logs alone would fill a link |
 | [Pieces of a base](parcels.md) | They travel beside QUIC, so that they can be marked and take several routes |
 | [Packets of our own on the live path](own-packets.md) | They repair nothing, and give way to QUIC at the first gap or delay |
 | [Reusing freed blocks](block-cache.md) | Busy threads keep a stack of blocks in front of mimalloc |

@@ -1,6 +1,18 @@
 //! Draws a setup from a seed: one plane of hosts gives way to the next, across thin links.
 //!
 //! Changing this changes what every seed means, and so every published figure.
+//!
+//! | Drawn | From |
+//! |---|---|
+//! | Sites, and hosts of each plane over each | 1 to 3, and 3 or 4 |
+//! | Sessions | 8 to 32, spread evenly over the sites or mostly at the first |
+//! | Their size | 128 to 512 MiB at the reference's rate of inputs, or 16 to 64 MiB at a tenth of it |
+//! | Their compute | 1 to 2 times the reference, or in half of the scenarios 1 to 15 times |
+//! | The new hosts' speeds | 1, or in half of the scenarios: two at each site can run any session, and the others mostly cannot run the heaviest |
+//! | The new plane is within reach | 40 to 140 s before the old one sets. It rises 15 to 35 s before |
+//! | The old plane stays within reach | 5, 20, 60 or 300 s after it sets |
+//! | A loss | None in half. Otherwise a thin link, an old host or a new host, in the first half of the time available. Half of the hosts are back, empty, in 10 s |
+//! | The thin links' capacities | Within 30% of one figure, which is chosen to give a load from 0.1 to 2.5 |
 
 use std::time::Duration;
 

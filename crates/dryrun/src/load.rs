@@ -1,6 +1,18 @@
 //! The load that a setup puts on its links: the least time in which the logs and one copy of everything could cross to
 //! hosts able to run them, divided by the time available. It follows from the setup alone, whatever hosts go on to do.
 //! `processors` has the same for processor time.
+//!
+//! - A session's deadline is when the last capable host that is now in range sets. By then it must have moved to the hosts
+//!   that are in range at that time.
+//!   Sessions with the same deadline make a *pass*, and the load is that of the hardest pass.
+//! - The time available starts when the first of the new hosts comes within reach, or at the previous deadline if that is
+//!   later.
+//! - The least time is found as a maximum flow, over the links that routes between the old and the new hosts use. Each
+//!   session's log flows all the while, and one compressed base crosses. Any old host may send any session.
+//! - A session counts if it is open at the deadline and could not be founded on the new hosts, at the size that it has when
+//!   the time available starts.
+//! - After the loss of a host or a link, it is computed again from that instant, without what was lost and as if nothing
+//!   had crossed yet. The higher figure counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

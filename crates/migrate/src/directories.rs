@@ -1,5 +1,14 @@
 //! Converts a host's two directories in place. Each file says what version it is, so any mixture that a crash or a restored
 //! backup leaves is converted at the next start.
+//!
+//! The steps of converting a host's directories from versions 1 to 3:
+//!
+//! 1. The live records of the log are written into `migrating/`, and then an empty file `complete`. Until the next step, an
+//!    earlier release can still use the directory.
+//! 2. The new segments are moved in among the old ones, the old files are deleted, and then `complete`. The same is done in
+//!    each `refused-N`.
+//! 3. Each base is written again as a draft, which replaces it.
+//! 4. The marks are renamed.
 
 use std::io::{self};
 use std::path::Path;

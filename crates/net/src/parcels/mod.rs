@@ -6,6 +6,12 @@
 //!
 //! Each route has its own numbers, pace and window. The [`receiver`] reports the newest packet that it has seen, and what it
 //! lacks. A route keeps packets in order, so the [`sender`] repeats whatever is lacking and was sent before that one.
+//!
+//! Within 12 ms of a packet, the receiver reports the newest one on that route and the parts that it lacks. The sender
+//! repeats those that it sent earlier.
+//! If over an eighth of a round trip's packets are lost, its window falls to what arrived. If no full part arrives for
+//! about half a second, it sends packets of 1,200 bytes for 5 s.
+//! A connection ends after 2²⁶ packets on one route, and transfers that are then under way start again.
 
 mod packet;
 mod receiver;

@@ -7,6 +7,9 @@
 //! | 1 | The route, plus `REPORT` in a report |
 //! | 4 | The packet's number among those that have the same byte before this. The two make the nonce |
 //! | | The contents, encrypted, and a tag that covers the header too |
+//!
+//! The contents are a report, or the parcel's number (4 bytes) and length (3), this part's index (1), the length of a full
+//! part (2), and the part. The tag has 16 bytes.
 
 use bytes::{Buf, BufMut};
 use quinn_proto::{Connection, Side};

@@ -3,6 +3,15 @@
 //! A lost frame may have added to any session's log, replaced its end, or changed its metadata. Every record that
 //! can be read is still applied. What the later ones do not settle makes the session *incomplete*, which is written
 //! to the log like any other fact.
+//!
+//! - A gap that the next frame describes concerns only the sessions named there, and only their entries if it held nothing
+//!   else. Any other gap concerns every session.
+//! - Entries that are missing between two of one term are marked as `Unreadable`. Entries of different terms from either
+//!   side of a gap get a `Break`. A session's log ends at its first hole or break, and what lies beyond is kept.
+//! - A session is `Incomplete` if its log ends early in that way, or unless the records after the last gap restate both its
+//!   metadata and its log's end. Its disk then does not count as a whole one in a recovery, until the host has joined again
+//!   and caught up.
+//! - After any damage, all of the log is written again, those marks first, and the old segments are reclaimed.
 
 use statite_protocol::{Index, Position};
 

@@ -3,6 +3,16 @@
 //! A refusal may pass, and these may be the last frames of their kind. So the files get second names in a directory of
 //! their own, and the log goes on in copies of what could be read. A later start that can read all of a session in a
 //! kept log takes it back, if the present one still lacks it.
+//!
+//! A block that the disk refuses may be read later. A start that meets one and finds a gap gives the segments and the
+//! bounds second names in `refused-N` in the log's directory, and goes on in copies with zeros for such blocks. If it is
+//! cut short, the next start makes the remaining copies.
+//! A later start takes from a kept log each session that it can read whole there, and that the present log lacks, or has
+//! damaged or shorter, or has only from an unconfirmed recovery that missed it, but never one that may have acknowledged
+//! more. It takes back tombstones likewise.
+//! It deletes the kept log once that can all be read and holds nothing more, so not while it has entries that a recovery
+//! left out without an operator's consent, or that only a base which has yet to come would replace.
+//! A running host reclaims no segment with refused entries that a session still needs, nor any after it.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
