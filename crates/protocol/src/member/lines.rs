@@ -10,8 +10,8 @@
 //!
 //! - A learner asks for the cut to be kept if its host's speed trial says that replay would take over half a second. It asks
 //!   for lines before it has run anything, and again while each round halves its backlog.
-//! - If its base came over a full link, it takes lines only if it needs 60% of a core, or replay would take over 2 s.
-//!   They would hold up other sessions' bases.
+//! - If its base came over a full link, it takes lines only if it needs 60% of a core or more. They would hold up other
+//!   sessions' bases.
 //! - A donor keeps such cuts for 10 s, if its copies leave memory for them. Without the cut, the learner replays. If a round
 //!   breaks off, it loads its base again.
 //!
@@ -42,8 +42,6 @@ const WORTH_KEEPING_S: f32 = 0.5;
 /// A base that is early is paced to take 5 s. One that took longer, at less than this rate, came over a full link.
 const PACED_BASE_S: f32 = 6.5;
 const FULL_LINK_RATE: f32 = 20e6;
-/// Even then, replay must end within the 4 s that are promised. On a busy host it can take twice its estimate.
-const LONGEST_REPLAY_S: f32 = 2.0;
 /// A copy that needs this much of a thread to keep up would never catch up if it had to share one.
 pub(super) const STRAINED: f32 = 0.6;
 
@@ -70,12 +68,8 @@ impl Pace {
             // A copy that cannot keep up would look hot for a moment, and fall behind again.
             _ if self.load >= 1.0 => false,
             CatchUp::Pages => true,
-            CatchUp::Either => self.replay_s(behind) > seconds,
+            CatchUp::Either => behind * self.load > seconds * (1.0 - self.load),
         }
-    }
-
-    fn replay_s(self, behind: f32) -> f32 {
-        behind * self.load / (1.0 - self.load).max(0.0)
     }
 }
 
@@ -99,29 +93,12 @@ impl Round {
     pub fn next(self, now: Time, reached: Index, end: Index, pace: Pace) -> Option<Self> {
         let share = end.beyond(reached) as f32 / end.beyond(self.end) as f32;
         let took = now.since(self.began).as_secs_f32();
-        let behind = Duration::try_from_secs_f32(took * share).ok()?;
         // Lines there would hold up other sessions' bases, and replay holds up nothing.
-        let is_link_full = took > PACED_BASE_S.max(pace.state_bytes as f32 / FULL_LINK_RATE);
-        if is_link_full && pace.load < STRAINED && pace.replay_s(behind.as_secs_f32()) < LONGEST_REPLAY_S {
+        if pace.load < STRAINED && took > PACED_BASE_S.max(pace.state_bytes as f32 / FULL_LINK_RATE) {
             return None;
         }
+        let behind = Duration::try_from_secs_f32(took * share).ok()?;
         let gains = self.behind.is_none_or(|before| behind < before / 2);
         (gains && pace.wants_lines(behind)).then_some(Self { began: now, end, behind: Some(behind), ..self })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixtures::ms;
-
-    /// T552
-    #[test]
-    fn after_a_slow_base_lines_are_taken_only_if_replay_would_be_late() {
-        let takes_lines = |load| {
-            let pace = Pace { catch_up: CatchUp::Either, load, state_bytes: 256 << 20 };
-            Round::first(HostId(1), ms(0), Index(0)).next(ms(17_000), Index(0), Index(17_000), pace).is_some()
-        };
-        assert_eq!([0.05, 0.2, 0.7].map(takes_lines), [false, true, true]);
     }
 }
