@@ -45,6 +45,22 @@ Founders count too, at zero. Bulk bytes in `slow-sky.toml` fell by 3%.
 One real run each of `slow-successor.toml` for 75 s, on 12 cores and a disk shared with builds, gave a median and worst of 0.71 and 27.7 s without lines, and 0.58 and 4.2 s with. Both broke the promises on time, since the machine stalled for up to 1.5 s.
 Between stalls a round took 0.1 to 0.45 s, and two made a copy hot in about 0.5 s, even from 16 s behind.
 
+## After a slow base
+
+A copy that needs under 60% of a core takes no lines if its base came over a full link. At 1,800 sessions, the heavy ones need a third of a core, and then replay for 8 to 23 s. That breaks promise 13.
+[T552](unreleased/bugs/t552-slow-base-makes-a-late-successor.md) had a remedy, which is to take lines whenever replay would last over 1 s. We tried it, and **left it out**.
+
+| Rule | Late catch-ups in a dry run of 1,800 sessions, and the longest | Late successors in draws 100, 165 and 180 |
+|---|---|---|
+| Today's, four runs | 6 to 9, and 14 to 23 s | None |
+| Lines if replay would take over 1 s, two runs | 4 and 7, and 8 s | One in draw 165, by 2 ms |
+| Over 2 s | Not run | One |
+
+Lines go before bases, and in draw 165 the last base had no time to spare. A late successor can refuse clients and a slow standby seldom does, so we kept the rule.
+The next design would have the source say whether other bases on that link are in danger, as it does for pages.
+
+T552's other unported remedy is in: a copy that is not hot after a second stops giving way, and has eight orders in flight. Dry runs have no contest for cores, so its gain was not measured again.
+
 ## Not built
 
 - **Starting the learner's log only after the lines.** In `slow-sky.toml` a learner asks for its base 5.3 s before it has it, on average. That is about 5 MB of log, and the lines for the same time are 5 MB too. So a late log saves bytes only

@@ -57,7 +57,19 @@ The forecast has the fleet's 600 sessions at 45% of their fullest link, so they 
 
 ## Results
 
-RESULTS
+These have the usual step of 20 ms, and the scenarios as they are. No run after the change had a late successor.
+
+| Code | `europe-1800.toml`: seed and refusals | `europe-1800-large.toml` |
+|---|---|---|
+| `4575be64` | 53000: none. 53004: 13 | 53001: one. 53005 and 53006: none |
+| The bold row, with [lines after a slow base](catching-up-by-lines.md#after-a-slow-base) | 53004: none | 53001: none |
+| What we kept, with those lines | 53010: none | 53011: none |
+| **What we kept** | 53020 and 53021: none | 53020 and 53021: none |
+
+The margin is not wide. An input waited for up to 0.9 s, and a fifth more load brings refusals back. Each run of the last row also has 6 to 9 copies that take over 4 s to catch up, at worst 23 s.
+
+With links of 775 Mbit/s, which stand for 600 sessions, one run before the change without `link_priority` and one after it with that had no refusal and no late successor in 200 s.
+Dry runs of `slow-sky.toml`, `slow-successor.toml`, `large-states.toml` and `uneven.toml` at `4575be64`, one each, had none either. No input waited over 40 ms, and no catch-up took over 1.2 s.
 
 ## Wrong guesses
 

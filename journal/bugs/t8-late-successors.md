@@ -19,6 +19,14 @@ Those 14 are in the two seeds in which a base is given up when it has nearly cro
 [K370](k370-calibrated-hosts-too-slow.md) made the hosts of `slow-sky.toml` slower than it says, so later figures for that scenario cannot be compared with the ones above. It has not been run on real hosts since.
 Dry runs of it and of `slow-successor.toml` have no late successor, and no input waits over 0.04 s. One real run of half of `slow-successor.toml`, on a machine with twice as much work as cores, had a catch-up of 18 s, waits of 5 s and a refusal.
 
+At `21bd1398`, one real run of `slow-successor.toml` on 32 cores had no refusal, and its longest catch-up took 1.94 s. It missed only the median, with 4.97 ms.
+
+Two ways to be late remain:
+
+- At 1,800 sessions, heavy copies [replay for up to 23 s after a slow base](../catching-up-by-lines.md#after-a-slow-base).
+- One real run of `source-loss.toml`, with seed 96003, refused a session that had no fault of its own, and paused for 5 s. A base that was due in 2 s took 13.7, beside two others of that session. The cause was not found.
+  Ten dry runs with sources killed had no refusal and no wait over 0.5 s, at that commit and at `4575be64`. So it seems to need real cores, disks or jitter.
+
 ## Cost
 None.
 
