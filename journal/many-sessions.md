@@ -18,7 +18,7 @@ So a finished directory is refused, an unfinished one counts for six hours, and 
 ## What changed when it was brought back
 
 It was first built for `b38d524f`, which [was never released](unreleased/README.md). That build found sessions by [a survey that grows](unreleased/finding-sessions.md), whose rules predate several fixes (O909, O911).
-Today's saves, closes and resumptions assume that every host was asked, so they still ask every host, for each session. Only these take a shorter way, in `admin/src/shortcut.rs`:
+Today's creations, saves, closes and resumptions assume that every host was asked, so they still ask every host, for each session. Only these take a shorter way, in `admin/src/shortcut.rs`:
 
 | Command | Asks | Falls back to every host unless |
 |---|---|---|
@@ -29,28 +29,67 @@ Today's saves, closes and resumptions assume that every host was asked, so they 
 
 Showing the loss of a recovery counts as the operator's having seen it (O907). So `resume` on many sessions stops before that, and asks for the session to be resumed by itself.
 
-## Times today
+## 1,600 hosts
 
-**Nothing has been run with 1,600 hosts.** These are from one run each of `benches/constellation/run.py --hosts 96 --sessions 24 --threads 4 --seed 1 --site hornsea --site dogger-bank`, with three hosts dead, on three cores.
-The earlier build is a release build, and the later a debug build.
+The target was `status` and `session list` within 2 s, `token` within 0.2 s, 600 sessions created within a minute and upgraded within five, with 3% of the hosts dead.
+Commands that write still ask every host. They were made fast by asking all at once, and once for many sessions.
 
-| Seconds, median | `1795fee3` | With this change |
+These are from **one run** of `benches/constellation/run.py --seed 1 idle create look console upgrade`, with a release build of about `56e083e5` on 32 AMD EPYC cores that ran nothing else.
+It has 1,600 host processes, 48 of them killed, 80 stations, and 600 sessions of 64 KiB spread unevenly over the 40 farms. The links are loopback, so light time is left out.
+After the creations and after the upgrade, every session is sent an input and must count all earlier ones. No answer was wrong.
+
+| Seconds | Median | Worst | Of | Target |
+|---|---|---|---|---|
+| `status` | 1.94 | **2.02** | 3 | 2, missed once |
+| `session list` | 1.88 | 1.90 | 5 | 2 |
+| `token` | 0.15 | 0.18 | 10 | 0.2 |
+| `session show` | 1.85 | 1.87 | 2 | |
+| `deploy` | 3.92 | | 1 | |
+| `session create`, alone | 1.91 | 1.92 | 3 | |
+| The same, 16 commands at once | 3.42 | 3.51 | 16 | |
+| `session create --from`, of the other 581 | 6.87 | | 1 | |
+| All 600, in those three ways | 16.1 | | 1 | 60 |
+| `session upgrade --all` | 8.7 | | 1 | 300 |
+| The console's first answer | 2.05 | | 1 | |
+| The age of its later ones | 3.3 | 5.3 | 24 | 15 |
+
+A dead host is dialled for 1.5 s, which is the floor of every command that asks all hosts. **600 separate `create` commands would miss the minute:** 16 at once take 3.4 s, so about two minutes in all. So would the HTTP API, which surveys for each request.
+The hosts took 3.0 cores when idle, and 9.6 with the sessions and the console. Each idle one had 11.5 MiB.
+
+### What was in the way
+
+The earlier build was not timed on that machine, and the changes were not timed one by one, so no ratio is claimed. The shares below are from `perf` on a busy machine.
+
+| Found | Evidence | Change |
 |---|---|---|
-| `token` | 1.56 | 0.07 |
-| `status` | 1.58, and it fails | 1.61 |
-| `session list` | 1.57 | 1.57 |
-| `session create` | 3.22 | 3.24 |
-| `upgrade --all`, `save --all`, `close --all` | | 4.7, 11.7, 10.0 |
+| Handshakes used P-384 | Over 30% of a `create`'s processor time among 400 hosts. `b38d524f` had fixed it, and that had not been brought back | X25519 |
+| Hosts of an unsigned cluster dialled each other for ever | By reading. It did not affect this benchmark, but stopped the lab's large runs | [O550](bugs/o550-unsigned-hosts-dial-for-ever.md) |
+| The live thread counted the book's cells in every round | 2% of a busy host among 400, and it grows with the book | The count is kept |
+| One thread made all handshakes, 128 at a time, and dead hosts held their places | 1,600 handshakes cost the caller over a second | A socket for each 128 hosts, up to eight. Each has a thread while it has many calls to make |
+| A dead relay was dialled once for each of its stations, and a busy one held up the calls behind it | By reading. Some 60 stations in the North Sea share their hosts | Calls pass each other, and a host is dialled once in an exchange |
+| `create` waited for the dead again to choose a crew, and again to find the source | 3.2 s, against 1.6 for `status`, among 96 hosts | It passes over hosts that its survey found silent, and first looks for the source among the founders |
+| Listing the hosts over a site built that site's timetable for placement | 52% of a `token` | `Sky::hosts_over` |
+| Where silent hosts had been was worked out for all 40 sites | 4.5% of a `status`, after the wait | Only if no station speaks for one of them |
 
-Every 1.5 s is one pass that waits for a dead host. With all 40 farms, neither 160 nor 400 hosts came up on three cores. Idle, the 80 stations took half of those and the hosts the rest, with no one function above 2%.
+`create --from` runs the single command's function for each session, with its checks at every station. Only the survey is shared, and it is made again once it is 5 s old.
 
-## What remains
+### What failed
 
-1. Run the constellation with 1,600 hosts on a whole machine. `b38d524f` needed eight sockets, at most 32 handshakes at once and a dial of 1.05 s to bring `status` under 2 s (`admin/src/exchange.rs` there). None of that is here.
-2. `session create` and `deploy` wait twice for the dead, so 600 creations, 16 at once, will take at least two minutes. They need a way to check a name and choose a cell without asking every host, and that is a rule of safety.
-3. `save`, `close` and `resume` on many sessions ask every host for each session. One recent survey could serve several.
-4. Stations' metrics, and headsets and pauses in the console; `host drain --plane`; `session list --site`; apps that are kept by name.
-5. The HTTP API, TLS at stations, the suite for clients, and a C# client.
+- **Letting a dial stop counting after 50 ms,** much as `b38d524f` did, so that dead hosts would hold no place. On a busy machine that sent all 1,600 dials at once, and again every 150 ms. It was replaced by a plain limit of 256 calls, which 48 dead hosts do not fill.
+  Both builds failed on that machine, so this was not shown to be better.
+- **Every full run on a machine that was also compiling.** The hosts got about five cores. Commands took up to 68 s, living hosts and stations were called silent, and creations failed with errors that said so.
+  The first guess was that the commands' own dials caused it. `top` showed that the machine had no idle time, and the same code then passed on a quiet one.
+- 400 hosts on five cores never reached a usable state before these changes.
+
+### What remains
+
+1. [O2380](bugs/o2380-dead-satellites-and-restarted-stations.md). The benchmark's stations have never restarted. Once both of a site's have, two dead hosts near it stop all creations until they are revoked. **That matters more than any time above.**
+2. `status` could ask for hosts' builds while it waits for the dead, which should save about 50 ms. Dialling for only 1.05 s, as `b38d524f` did, would save 0.45 s, and call more slow hosts silent.
+3. `save`, `close` and `resume` on many sessions ask every host for each session that needs work. They have not been timed with 1,600 hosts.
+4. With real distances, a handshake and a call take three round trips, and 256 at a time would add about two seconds. The stations that share a relay are also asked one after another.
+5. Headsets and pauses in the console; `host drain --plane`; `session list --site`.
+
+`audit/cases/tools/large_sky.py` checks the answers, and not the times, with 132 hosts of which five are dead.
 
 ## Times of `b38d524f`
 

@@ -46,6 +46,18 @@ That would prove nothing if build 6 could still decode what is new, so as build 
 800 further seeds had 2,235 upgrades of a host, 248 returns to the earlier build and 800 raised sessions, 154 of them beside outdated hosts. None failed.
 The model has 8,862 states, and a counterexample for each of its four rules.
 
+## Under the reference load
+
+The lab was patched to start each process as the build that a file names. `6f9e0ec3` has the patch and `scratch/rolling.py`, and was reverted, since the lab has no other use for builds.
+Three sessions of 256 MiB and 4,000 inputs a second ran on five hosts for 355 s, with headsets at two stations. Each host in turn was drained for 10 s, killed and restarted, from 6 to 7, back to 6, and to 7 again.
+The stations were restarted in each pass too, and a source was killed in the middle of each, and once at the end. It was an optimised test build, on five cores of a busy machine.
+
+| Run | Inputs served, of those offered | Refusals | Broken promises | Longest wait | Resuming after a kill, at worst |
+|---|---|---|---|---|---|
+| Hosts only. The patch missed the stations, so `raise` was rightly refused, and named them | 4,259,878 of 4,259,878 | 0 | 0 | 278 ms | 171 ms |
+
+The promises on time were not judged. Planned handovers paused for 19 ms at the median and 243 ms at p95, which was not looked into, since the machine was busy.
+
 ## Found on the way
 
 The handshake still offered `statite/5`, although messages were of version 6 and the manual said 6. A host of `3b93b6a9` would have connected, and dropped every message as malformed.
@@ -53,7 +65,7 @@ The handshake still offered `statite/5`, although messages were of version 6 and
 ## Left alone
 
 - The model was written after the code. It has one source and no stations, which only the simulator covers.
-- The case has 120 inputs a second of a small app, and not the reference load. It has not been run with a separate binary as build 6, which `STATITE_6` allows.
+- The case in CI has 120 inputs a second of a small app. It has not been run with a separate binary as build 6, which `STATITE_6` allows.
 - No rule was removed from the real code to see the stories or the simulator fail. A patch in `planted/` should do that.
 - A recovery from disks that all lack the raising entry goes back to the earlier version, with a log that has nothing new. It is then raised again.
 - A save does not name its session's version. An old build fails on its first new record, with "malformed data". Add that with the first real change of a stored record.

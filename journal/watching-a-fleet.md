@@ -1,7 +1,8 @@
 # Watching a fleet
 
 `statite console` shows what `statite status` knows. It was first built for `b38d524f`, which [was never released](unreleased/README.md), and the figures here are from that build.
-**Stations' metrics and their timing of the pause have not been brought back,** so today's page has neither headsets nor pauses. It has apps' versions and builds instead.
+Stations' metrics have been brought back, and inputs are timed only at a station that is given `--metrics`. **The console does not read them,** so today's page has neither headsets nor pauses. It has apps' versions and builds instead.
+Its answers have since been [timed with 1,600 real hosts](many-sessions.md#1600-hosts). Chromium also showed such a cluster, with 32 sessions and its builds and versions, and a search redrew the page in 12 to 17 ms.
 
 ## The problem
 
