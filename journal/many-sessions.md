@@ -34,7 +34,7 @@ Showing the loss of a recovery counts as the operator's having seen it (O907). S
 The target was `status` and `session list` within 2 s, `token` within 0.2 s, 600 sessions created within a minute and upgraded within five, with 3% of the hosts dead.
 Commands that write still ask every host. They were made fast by asking all at once, and once for many sessions.
 
-These are from **one run** of `benches/constellation/run.py --seed 1 idle create look console upgrade`, with a release build of about `56e083e5` on 32 AMD EPYC cores that ran nothing else.
+These are from **one run** of `benches/constellation/run.py --seed 1 idle create look console upgrade`, with a release build of about `56e083e5`, which also had timing probes in the live path, on 32 AMD EPYC cores that ran nothing else.
 It has 1,600 host processes, 48 of them killed, 80 stations, and 600 sessions of 64 KiB spread unevenly over the 40 farms. The links are loopback, so light time is left out.
 After the creations and after the upgrade, every session is sent an input and must count all earlier ones. No answer was wrong.
 
