@@ -10,3 +10,5 @@
 
 **The first attempt never started,** and cost 0.8 core-hours. With 740 of the 1,600 idle hosts up, all 8 cores were in TLS handshakes: hosts of a cluster with no signed configuration searched for one twice a second, for ever (O550).
 The lab also refused 6 and 8 sessions for want of memory, since it priced 1,600 processes. A trial on our own machine had stalled in the same way, and I had blamed its load. It should have been profiled before anything was borrowed.
+
+**Question for the second attempt.** The first had a sky twice as fast as the 600 would, so twice the bases, and lacked early notes. Do 4 sessions pause for under 10 ms with the real sky and the newest code, on other machines? If not, do 2?
