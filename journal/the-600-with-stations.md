@@ -2,7 +2,7 @@
 
 [The first run of the 600](fleet-600.md) paused for 51 ms, and most of that was the network between its machines. This entry follows the steps towards a second, with one cell for each machine. Each question was written before its machines were borrowed.
 
-**The first step failed twice, so the others were not taken, and the 600 have not run again.** That was the rule that we were given. It cost 13 core-hours, where the 600 would have cost about 300.
+**The first step failed twice, so the others were not taken, and the 600 have not run again.** The plan said to stop there. It cost 13 core-hours, where the 600 would have cost about 300.
 
 ## Step 1: how many sessions does a machine of 8 cores hold?
 
