@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use statite_net::Identity;
 use statite_protocol::wire::{State, StationRequest, Wanted};
 use statite_protocol::{End, SessionId};
 
@@ -46,7 +45,7 @@ impl Operator {
         Ok(survey.unstarted().into_iter().filter(|it| earlier.contains(it)).collect())
     }
 
-    /// Closes and deletes those. A command may only be slow, so every station must first refuse its session a first note. If that
+    /// Closes those. A command may only be slow, so every station must first refuse its session a first note. If that
     /// has started after all, this fails and the session carries on.
     pub fn close_abandoned(&mut self, survey: &Survey, sessions: &[SessionId]) -> Result<(), OperatorError> {
         for (&id, facts) in survey.recorded.iter().filter(|(id, _)| sessions.contains(id)) {
@@ -58,11 +57,6 @@ impl Operator {
                 return Err(NameError::Taken { name: label.name, id }.into());
             }
             self.record_end(label.site, id, End::Closed).ensure_all_answered()?;
-            // Its founders would keep it, as they keep any backup of a closed session. The API may delete nothing.
-            if let Some(held) = survey.get(id).filter(|_| self.credential.identity() == Identity::Operator) {
-                // The name is free even if this fails, and `status` then says what is left.
-                let _ = self.close_by_force(&held, false);
-            }
         }
         Ok(())
     }
