@@ -16,7 +16,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
 | [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
 | [TLS at stations](tls-at-stations.md) | They serve it themselves, and a renewal that is wrong changes nothing |
-| [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes shortened the median and lengthened the pause, and were not kept |
+| [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes hide the stations' syncs, at the second attempt |
+| [The stages of an input](stages-of-an-input.md) | Where the median's 5 ms went. Only the stations' sync was large, and two ticks together stay |
 | [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
 | [A station that has lost its record](whole-records.md) | It has no say until a source has refilled it, and stations copy each other's records |

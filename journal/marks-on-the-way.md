@@ -33,7 +33,7 @@ A try sends all that the client has waiting, in order: one message alone would o
 
 ## Figures
 
-**The median is still 5.6 to 6.6 ms above the floor, against a target of 3.5.** It was 11.8. With every file in memory it is 4.0, so the two syncs in series take about 2.5.
+These are from before early notes came back. **The median was 5.6 to 6.6 ms above the floor, against a target of 3.5.** It was 11.8. With every file in memory it is 4.0, so the two syncs in series take about 2.5.
 These are single runs of the farm under a sky twice as fast, on two machines. [The farm's tail](the-farms-tail.md) has them all, with the disturbed ones.
 
 | | Median above the floor, ms | Pause p50, p95 | µs an input |
@@ -49,13 +49,31 @@ A cut link and a dead station were tested in stories, in the simulator and on re
 
 ## Early notes
 
-**Built, and not kept** (`ae685a8d`, with stories in `216e79fb`). The source syncs at once, and tells its voters how far. A voter that has synced as far knows of the commit a hop before the source, and sends the mark itself. So the stations have synced when the outputs arrive.
+**Built, not kept at first, and [brought back](#brought-back)** (`ae685a8d`, with stories in `216e79fb`). The source syncs at once, and tells its voters how far. A voter that has synced as far knows of the commit a hop before the source, and sends the mark itself. So the stations have synced when the outputs arrive.
 
 They take 1.0 to 1.4 ms off the median, which still misses the target, and add 1.6 to 2.6 to the median pause. The pause is measured against the median, so whatever a successor's first outputs do not gain is added to it.
 At first a successor offered nothing until a station had released one of its messages. A trial in which it offered at once still paused for 0.7 to 1.2 ms longer than with no early notes.
 The last commit has the fence say which stations release, to the same end, and was not timed. No early note has been run under faults on real processes.
 
 They need [one more rule](modelling-vouches.md#what-they-found) than was planned: a refill waits until the commit has reached the last offer.
+
+### Brought back
+
+[The stages of an input](stages-of-an-input.md) showed the stations' sync as the largest by far. The second design takes 1.2 ms off the farm's median, and adds about 0.5 to its pause. The rules of safety are the first one's, and so is their model. It differs in these ways.
+
+| | First | Now | Why |
+|---|---|---|---|
+| An offer | Was a message of its own, after each sync | Goes with the next append | It costs no packet, and wakes nobody |
+| The source syncs | At once, and is woken for it | Within 1 ms, and is not | The marks still arrive 2.6 ms before the outputs |
+| Which sessions | Those whose station releases | Those with four entries uncommitted, and any in a term's first round trip | Only they have a next append in time. The fence need say nothing, and clients with no station gain too |
+| Which voters | Any in range | Only one with a base, and only if the source has one | Otherwise a mark could be ahead of what a second disk can rebuild |
+
+**The stories showed a longer pause for clients with no station.** Their messages leave on the answers to earlier notes, which now tell of early marks. A new term's first entries have no earlier notes, and so lost a hop against the usual wait.
+A successor therefore asks the stations again with each offer, until its term has a commit. That also takes a near hop off the pause of a crossing that is not prepared.
+
+Of six rules that were left out in turn, the first attempt's stories caught three. The stories of a joint crew and of a refill passed without their rules: one never reached the voter that mattered, and in the other the lease had ended first. They now fail without them, and so does a new one for the base.
+Of 4,200 fresh seeds, none broke a rule of safety, but the simulator's load is seldom busy, so most of its offers are a term's first. One of the fixed seeds met [R2320](bugs/r2320-slow-source-holds-up-a-recovery.md).
+Six runs on real processes with busy sessions and faults, among them 11 disks put back, lost nothing of 375,000 inputs.
 
 ## Bare marks
 

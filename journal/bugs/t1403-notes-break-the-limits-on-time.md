@@ -1,4 +1,4 @@
-Partly fixed. **T1403: since both stations note, the farm's median is over 5 ms above the floor.** The limit is 3 ms. It was 11 to 13, with a pause of up to 21 ms at p95.
+Partly fixed. **T1403: since both stations note, the farm's median is 4.3 ms above the floor.** The limit is 3 ms. It was 11 to 13, with a pause of up to 21 ms at p95.
 
 ## How it showed
 Found by the lead, while measuring what [R901's fix](r901-one-station-hides-a-rollback.md) costs. [The figures](../cost-of-the-fixes.md#both-stations-note) are of three pairs of runs.
@@ -13,8 +13,10 @@ The successor now gets and keeps both kinds of answer. In virtual time, with 4 m
 
 [The headset's station now holds the message](../marks-on-the-way.md), and hears from the other over the site's link. That saves the round trip.
 
+[A follower now sends the marks a hop early](../marks-on-the-way.md#brought-back), which hides the stations' syncs. The demo then passes on 32 quiet cores.
+
 ## What is left
-The log's sync and the stations' come one after the other, and the busiest host's live thread has no time to spare. [The farm's tail](../the-farms-tail.md) has the figures.
+A busy source takes two ticks together, which is 0.7 ms. The rest is spread over a dozen [stages](../stages-of-an-input.md). On four cores the demo's median is 4.8 ms above the floor.
 
 ## Test
 `audit/cases/run T1403`. It is advisory, as below. Two stories in `fence.rs` test the handover.
