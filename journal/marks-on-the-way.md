@@ -71,7 +71,7 @@ They need [one more rule](modelling-vouches.md#what-they-found) than was planned
 **The stories showed a longer pause for clients with no station.** Their messages leave on the answers to earlier notes, which now tell of early marks. A new term's first entries have no earlier notes, and so lost a hop against the usual wait.
 A successor therefore asks the stations again with each offer, until its term has a commit. That also takes a near hop off the pause of a crossing that is not prepared.
 
-Of six rules that were left out in turn, the first attempt's stories caught three. The stories of a joint crew and of a refill passed without their rules: one never reached the voter that mattered, and in the other the lease had ended first. They now fail without them, and so does a new one for the base.
+Of six rules that were left out in turn, the first attempt's stories, once adapted, caught three. The stories of a joint crew and of a refill passed without their rules: it seems that one never reached the voter that mattered, and in the other the lease had ended first. They now fail without them, and so does a new one for the base.
 Of 4,200 fresh seeds, none broke a rule of safety, but the simulator's load is seldom busy, so most of its offers are a term's first. One of the fixed seeds met [R2320](bugs/r2320-slow-source-holds-up-a-recovery.md).
 Six runs on real processes with busy sessions and faults, among them 11 disks put back, lost nothing of 375,000 inputs.
 

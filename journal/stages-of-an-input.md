@@ -69,7 +69,7 @@ Whole runs of 46 s, with about 22 handovers each, and 0 to 2 s stolen unless sai
 | Demo before | 5.9 | 7.9 | | 6.5 | 3.19, `FAILED` | 222 |
 | Early notes, with the last switch above too | 5.6 | 7.3 | | 5.2 | 2.36, `PASSED` | 241 |
 
-**Early notes add about 0.5 ms to the farm's pause, and make no input slower.** The pause is measured from the median, and inputs at a fence gain 0.4 ms where others gain 0.9.
+**Early notes add about 0.5 ms to the farm's pause, and make no input slower.** The pause is measured from the median, and inputs at a fence gain 0.3 ms where others gain 0.8.
 The likely reason was read from the code, and not measured. A successor's first message has the rank of the fence, and no later append has offered that, so it waits for the stations' sync.
 Emitting first up to the last early note, and then the rest, would avoid it. That needs a mark below the term's first, which a source may not make today.
 
@@ -91,7 +91,7 @@ In the half pass early notes take the median from 6.5 to 5.6, for 2% more on hos
 
 The aim was also to find what wakes live threads there. These are the rounds of a source with 12 such sessions, which also followed 12 others, on four cores of a busy machine.
 
-| Cause | Inputs, or their release | Turns that have ended | Acknowledgements | Appends, and their syncs | Timers and stations alone | Several at once |
+| Cause | Inputs, or their release | Turns that have ended | Acknowledgements | Appends, and their syncs | Timers and stations alone | Several at once, or others |
 |---|---|---|---|---|---|---|
 | Rounds a second | 200 | 480 | 360 | 310 | 310 | About 1,450 |
 
