@@ -5,7 +5,6 @@ disks are current. Somebody then creates a session of the same name.
 """
 
 import json
-import signal
 
 from harness import Cluster, apps, case, demand, machine, need, wait_for
 
@@ -15,16 +14,15 @@ NAME = "turbine"
 @case("O2422", seconds=30)
 def both_stations_are_from_its_founding() -> None:
     cluster, app = Cluster(start=False), apps.notes()
-    cluster.environment = {"LD_PRELOAD": machine.library("sync_takes_time"), "SYNC_MS": "300"}
+    # Slow syncs leave time for the backups.
+    cluster.stations.environment = {"LD_PRELOAD": machine.library("sync_takes_time"), "SYNC_MS": "200"}
     cluster.start(*cluster.hosts, *cluster.terminals)
     first = cluster.operate_in_background("session", "create", NAME, "--app", app)
 
-    def has_stored_it(host: int) -> bool:
-        files = (each for each in (cluster.data(host) / "log").rglob("*") if each.is_file())
-        return any(NAME.encode() in each.open("rb").read(1 << 16) for each in files)
+    def has_name(station: str) -> bool:
+        return any(NAME.encode() in each.read_bytes() for each in cluster.stations.data(station).glob("*.records"))
 
-    wait_for(lambda: any(map(has_stored_it, cluster.hosts)), "a founder to store the session", every=0.002)
-    cluster.stations.signal(signal.SIGSTOP, *cluster.stations.names)
+    wait_for(lambda: all(map(has_name, cluster.stations.names)), "the stations to record the name", every=0.002)
     cluster.stations.back_up()
     need(first.wait() == 0, "the session was not created")
     session = cluster.show(NAME)["id"]
@@ -33,8 +31,8 @@ def both_stations_are_from_its_founding() -> None:
     client.is_away = True
 
     cluster.kill(*cluster.hosts, *cluster.terminals)
+    cluster.stations.environment = {}
     cluster.stations.forget()
-    cluster.environment = {}
     cluster.start(*cluster.hosts)
     wait_for(lambda: "no station has a record" in (cluster.show(session).get("waits_for") or ""), "the recovery to stop", every=0.2)
     said = cluster.attempt("session", "create", NAME, "--app", app).text
