@@ -34,7 +34,7 @@ def create_again() -> tuple[Cluster, str, machine.Result]:
     wait_for(lambda: cluster.state(session) == "unconfirmed", "the crew to form again", every=0.2)
     cluster.stations.environment = {}
     cluster.stations.forget()
-    wait_for(lambda: "no station has a record" in (cluster.show(session).get("waits_for") or ""), "the recovery to stop", every=0.2)
+    wait_for(lambda: "no station has a record" in str(cluster.show(session).get("waits_for")), "the recovery to stop", every=0.2)
     return cluster, session, cluster.attempt("session", "create", NAME, "--app", app)
 
 
