@@ -16,7 +16,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Stations](stations.md) | A witness on the ground notes each commit before it is seen, and grants every recovery. That replaces most of the entry above |
 | [The station's process](station-process.md) | It dials the hosts in range, and has no address of its own |
 | [TLS at stations](tls-at-stations.md) | They serve it themselves, and a renewal that is wrong changes nothing |
-| [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes shortened the median and lengthened the pause, and were not kept |
+| [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes hide the stations' syncs, at the second attempt |
+| [The stages of an input](stages-of-an-input.md) | Where the median's 5 ms went. Only the stations' sync was large, and two ticks together stay |
 | [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
 | [A station that has lost its record](whole-records.md) | It has no say until a source has refilled it, and stations copy each other's records |
@@ -65,6 +66,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [More than one process on a host](cells.md) | Sessions are divided into cells, each a whole cluster under the same sky |
 | [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |
 | [Logs before bases](logs-before-bases.md) | A DSCP mark replaces probing for queues, where the sky's routers honour it |
+| [Logs go round a full link](logs-round-full-links.md) | A source sends a log by other hosts when logs alone would fill a link |
 | [Pieces of a base](parcels.md) | They travel beside QUIC, so that they can be marked and take several routes |
 | [Packets of our own on the live path](own-packets.md) | They repair nothing, and give way to QUIC at the first gap or delay |
 | [Reusing freed blocks](block-cache.md) | Busy threads keep a stack of blocks in front of mimalloc |
