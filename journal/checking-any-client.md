@@ -14,7 +14,7 @@ Real headsets run Unity. A C# client of 112 lines, written from the manual, had 
 
 A client is wrapped in a driver that speaks lines of words, which took 35 lines of JavaScript and 58 of C#. The app repeats its inputs, so one comparison shows that each ran once, in order and with the right bytes.
 
-Both clients pass all 14 checks. To see whether the checks can fail, eight faults were put into the C# client, one at a time:
+Both clients pass all 16 checks. To see whether the checks can fail, eight faults were put into the C# client, one at a time:
 
 | Fault | The check said |
 |---|---|
@@ -25,7 +25,7 @@ Both clients pass all 14 checks. To see whether the checks can fail, eight fault
 | It never tries the second station | It did not catch up |
 | It sends no echo | Transient outputs stopped |
 | It sends a frame that depends on a dropped one | It named the frames |
-| It does not pace live inputs | **Nothing, at first.** The limit on ordinary inputs kept the wait under the 8 s that were allowed. The check now counts the parts that an ordinary input waits behind |
+| It does not pace live inputs | **Nothing, at first.** The limit on ordinary inputs kept the wait under the 8 s that were allowed. The check now counts the parts that an ordinary input waits behind: 29, where 12 are allowed |
 
 One failure was the suite's own. The link read 16 KiB before it learnt of its new rate, and then slept for 2.7 s, which any client takes for a lost terminal.
 
@@ -45,5 +45,5 @@ Mono looks for an IP address only among a certificate's DNS names. So give stati
 ## Left alone
 
 - **It has not been run in Unity, or under IL2CPP.** It allocates for each message, which a program at 90 Hz may notice.
-- The suite does not cover `pending`, `settled`, `displaced`, a client that has been removed, or a stall of the client's own program. The C# code for those is untested.
+- The suite does not cover `pending`, `settled`, or joining afresh after a removal. The C# code for those is untested.
 - The Rust client does not use the terminal's protocol, so it is not checked here.

@@ -79,6 +79,7 @@ It installs in seconds and runs in the cases' own language. OpenAPI Generator wo
 
 ## Left alone
 
+- It has been run only on small clusters. A creation and a list each ask every host, as the commands do.
 - The server has no metrics, and logs one line for each authenticated request.
 - The credential covers every site and session. Name constraints could limit it to a site only if tokens' names were ordered differently, and tokens have been stored.
 - It can create sessions until hosts are full, and store parts of assets until their disks are.

@@ -13,7 +13,7 @@ Stations, terminals and the API now share one TLS server in `crates/http`, on ru
 | An expired renewal | Refused | A warning | The earlier one may still be good |
 | TLS 1.2 | Kept | Only 1.3 | Older .NET runtimes, such as Mono, have nothing later |
 
-The PEM parser passes over text that it does not know. So a chain that was cut inside its second `BEGIN` line would have loaded as a lone certificate, which headsets cannot verify. A file must therefore end with an `END` line.
+The PEM parser passes over text that it does not know. So a chain that was cut inside its second `BEGIN` line would have loaded as a lone certificate, which headsets cannot verify. The last marker in a file must therefore be a whole `END` line. The first rule asked that of its last line, and so refused a comment there. It refused a byte-order mark too.
 A chain that is cut exactly between two certificates cannot be told from a short one.
 
 Over TLS, a browser has checked the name in `Host`, so the terminal's own page needs no `--allow-origin`.

@@ -220,6 +220,29 @@ def carries_on_from_its_stored_position_or_afresh(site: Site) -> None:
 
 
 @check(20)
+def carries_on_after_its_program_was_suspended(site: Site) -> None:
+    """As when a headset is taken off. The terminal has hung up by the time that it wakes."""
+    client = site.served()
+    site.stream(client, 0.5)
+    client.must_catch_up()
+    client.process.send_signal(signal.SIGSTOP)
+    time.sleep(12)
+    client.process.send_signal(signal.SIGCONT)
+    site.stream(client, 0.5)
+    client.must_catch_up()
+
+
+@check()
+def gives_way_to_a_newer_connection(site: Site) -> None:
+    older = site.served()
+    newer = site.start("afresh")
+    older.must(lambda: older.said("ended") == [["displaced"]], "end when it was displaced")
+    newer.must(lambda: newer.said("afresh"), "take over")
+    newer.send(b"mine now")
+    newer.must(lambda: newer.outputs()[-1:] == [b"mine now"], "carry on")
+
+
+@check(20)
 def renews_its_token(site: Site) -> None:
     expiry = time.time() + 10
     client = site.served(token=site.cluster.token(site.session, 0, "--expires", "10s"))

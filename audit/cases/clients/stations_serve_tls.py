@@ -66,7 +66,8 @@ def a_renewal_drops_nobody_and_a_bad_one_changes_nothing() -> None:
         said = renew(*bad)
         demand("previous TLS certificate stays" in said and reason in said, f"expected `{reason}`, and it said: {said}")
         demand(authority.is_served(good, address), f"a bad renewal was taken: {reason}")
-    renew(chain, key)
+    # As an editor may save them.
+    renew(*(b"\xef\xbb\xbf" + (it + b"# Renewed in May\n\n").replace(b"\n", b"\r\n") for it in (chain, key)))
     demand(authority.is_served(chain, address), "a good renewal after bad ones is not served")
 
     target = headset.offered + 20

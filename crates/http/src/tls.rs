@@ -10,6 +10,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::{ServerConfig, ServerConnection};
 
+const BEGIN: &[u8] = b"-----BEGIN ";
+const END: &[u8] = b"-----END ";
+
 pub struct Tls {
     chain_file: PathBuf,
     key_file: PathBuf,
@@ -71,9 +74,14 @@ fn read(chain_file: &Path, key_file: &Path) -> Result<(ServerConfig, Certificate
 /// The parser would pass over a first line that has been cut short, and so drop the rest of a chain without a word.
 fn read_pem(path: &Path) -> Result<Vec<u8>, TlsError> {
     let text = fs::read(path).map_err(|error| wrong(path, error))?;
-    let last_line = text.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
-    let is_whole = last_line.starts_with(b"-----END ") && last_line.ends_with(b"-----");
-    if is_whole { Ok(text) } else { Err(wrong(path, "it is not in PEM, or has been cut short")) }
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+    // Any other line is a comment, or the inside of a section.
+    let is_marker = |line: &&[u8]| {
+        !line.is_empty() && (line.starts_with(BEGIN) || BEGIN.starts_with(line) || line.starts_with(END))
+    };
+    let last_marker = text.rsplit(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).find(is_marker);
+    let is_whole = last_marker.is_some_and(|it| it.starts_with(END) && it.ends_with(b"-----"));
+    if is_whole { Ok(text.to_vec()) } else { Err(wrong(path, "it is not in PEM, or has been cut short")) }
 }
 
 /// The library looks at the dates before it looks for an issuer, of which it is given none.
