@@ -14,7 +14,7 @@ Real headsets run Unity. A C# client of 112 lines, written from the manual, had 
 
 A client is wrapped in a driver that speaks lines of words, which took 35 lines of JavaScript and 58 of C#. The app repeats its inputs, so one comparison shows that each ran once, in order and with the right bytes.
 
-Both clients pass all 16 checks. To see whether the checks can fail, eight faults were put into the C# client, one at a time:
+Both clients pass all 17 checks. To see whether the checks can fail, eight faults were put into the C# client, one at a time:
 
 | Fault | The check said |
 |---|---|
@@ -39,6 +39,11 @@ It follows the JavaScript client's rules and constants, without those for browse
 | JSON | The standard library's reader, without reflection | `JsonUtility`, or a package | The first exists only in Unity, so CI could not run it. Stripping unused code breaks reflection |
 | The runtime in CI | Debian's Mono | .NET | Unity's runtime is Mono |
 | A stored position that is damaged | An error, after which it can join afresh | Dropping only the seal, as in JavaScript | One checksum covers its inputs too |
+
+**The first version used `ClientWebSocket`, and that was wrong.** It passed the suite, and then stalled once in CI, with 131 of 200 outputs and no error. 24 repeats did not show it again.
+With inputs sent throughout a download, three runs of three stalled within 25 s. Some connections also ended with an exception in `WriteFrameToSendBuffer`, under the library's own answer to a ping or under our send.
+So under Mono 6.8 those two can share one buffer. That a damaged length then made the terminal swallow confirmations is inferred, and was not traced. A damaged payload would reach the app.
+A terminal pings after every 2 KiB of output, and nothing lets a caller order the answers. So the client now has 90 lines of its own framing, and one thread that writes everything. That load then ran 184 rounds without a stall, where it had lasted 10 and 12. It is now a check, which the first version fails.
 
 Mono looks for an IP address only among a certificate's DNS names. So give stations names.
 

@@ -1,36 +1,26 @@
 using System;
 using System.Collections.Concurrent;
 using System.IO;
-using System.Net.WebSockets;
+using System.Net;
+using System.Net.Security;
+using System.Net.Sockets;
 using System.Text;
 using System.Threading;
-using System.Threading.Tasks;
 
 namespace Statite
 {
-    internal struct Frame
-    {
-        public bool IsText;
-        public byte[] Bytes;
-    }
-
-    /// <summary>A WebSocket that never blocks its caller. The thread pool moves its frames, and answers pings.</summary>
+    /// <summary>A WebSocket that never blocks its caller. One thread reads it, and another does all the writing.</summary>
     internal sealed class Connection
     {
         const int CloseWithinMs = 1000;
 
-        readonly ClientWebSocket socket = new ClientWebSocket();
+        readonly ConcurrentQueue<Frame> received = new ConcurrentQueue<Frame>();
+        readonly BlockingCollection<Frame> unsent = new BlockingCollection<Frame>();
         readonly CancellationTokenSource stop = new CancellationTokenSource();
-        readonly ConcurrentQueue<Frame> received = new ConcurrentQueue<Frame>(), unsent = new ConcurrentQueue<Frame>();
-        readonly SemaphoreSlim work = new SemaphoreSlim(0);
         volatile bool isOpen, isClosing;
         volatile string failure;
 
-        public Connection(Uri address)
-        {
-            socket.Options.KeepAliveInterval = TimeSpan.Zero;
-            Task.Run(() => Run(address));
-        }
+        public Connection(Uri address) => InBackground(() => Run(address));
 
         /// <summary>It stays true once the connection has ended.</summary>
         public bool HasOpened => isOpen;
@@ -47,35 +37,39 @@ namespace Statite
 
         public bool TryTake(out Frame frame) => received.TryDequeue(out frame);
 
-        public void Send(string text) => Send(new Frame { IsText = true, Bytes = Encoding.UTF8.GetBytes(text) });
+        public void Send(string text) => Send(new Frame { Kind = FrameKind.Text, Bytes = Encoding.UTF8.GetBytes(text) });
 
-        public void Send(Frame frame)
-        {
-            unsent.Enqueue(frame);
-            work.Release();
-        }
+        public void Send(Frame frame) => unsent.Add(frame);
 
         /// <summary>Drops whatever has not been sent.</summary>
         public void Close()
         {
             isClosing = true;
-            work.Release();
+            Send(new Frame { Kind = FrameKind.Close, Bytes = new byte[0] });
             stop.CancelAfter(isOpen ? CloseWithinMs : 0);
         }
 
-        async Task Run(Uri address)
+        static void InBackground(ThreadStart work) => new Thread(work) { IsBackground = true, Name = "Statite" }.Start();
+
+        void Run(Uri address)
         {
             try
             {
-                using (stop.Token.Register(socket.Abort))
+                Stream stream = new NetworkStream(Dial(address));
+                if (address.Scheme == "wss")
                 {
-                    await socket.ConnectAsync(address, stop.Token);
-                    isOpen = true;
-                    // A failure to write ends the reading too, but only after the terminal's last words.
-                    Task writing = Write().ContinueWith(task => task.Exception);
-                    await Read();
-                    Close();
-                    await writing;
+                    var secure = new SslStream(stream);
+                    secure.AuthenticateAsClient(address.IdnHost);
+                    stream = secure;
+                }
+                var input = new BufferedStream(stream, 16 << 10);
+                Framing.Upgrade(address, input, stream);
+                isOpen = true;
+                InBackground(() => Write(stream));
+                for (Frame frame; (frame = Framing.Read(input)).Kind != FrameKind.Close;)
+                {
+                    if (frame.Kind == FrameKind.Ping) Send(new Frame { Kind = FrameKind.Pong, Bytes = frame.Bytes });
+                    else if (frame.Kind != FrameKind.Pong) received.Enqueue(frame);
                 }
                 failure = "the terminal has closed the connection";
             }
@@ -83,34 +77,45 @@ namespace Statite
             {
                 failure = error.GetBaseException().Message;
             }
-            stop.Cancel();
-            socket.Dispose();
+            Close();
         }
 
-        async Task Read()
+        /// <summary>Tries each of the name's addresses. Closing the socket is what ends a call that is blocked on it.</summary>
+        Socket Dial(Uri address)
         {
-            var (piece, message) = (new byte[16 << 10], new MemoryStream());
-            while (true)
+            Exception last = new IOException($"{address.Host} has no address");
+            foreach (IPAddress ip in Dns.GetHostAddresses(address.IdnHost))
             {
-                WebSocketReceiveResult result = await socket.ReceiveAsync(new ArraySegment<byte>(piece), stop.Token);
-                if (result.MessageType == WebSocketMessageType.Close) return;
-                message.Write(piece, 0, result.Count);
-                if (!result.EndOfMessage) continue;
-                received.Enqueue(new Frame { IsText = result.MessageType == WebSocketMessageType.Text, Bytes = message.ToArray() });
-                message.SetLength(0);
+                try
+                {
+                    var socket = new Socket(ip.AddressFamily, SocketType.Stream, ProtocolType.Tcp) { NoDelay = true };
+                    stop.Token.Register(socket.Close);
+                    socket.Connect(ip, address.Port > 0 ? address.Port : address.Scheme == "wss" ? 443 : 80);
+                    return socket;
+                }
+                catch (SocketException error)
+                {
+                    last = error;
+                }
             }
+            throw last;
         }
 
-        async Task Write()
+        void Write(Stream stream)
         {
-            while (true)
+            try
             {
-                await work.WaitAsync(stop.Token);
-                if (isClosing || !unsent.TryDequeue(out Frame frame)) break;
-                var kind = frame.IsText ? WebSocketMessageType.Text : WebSocketMessageType.Binary;
-                await socket.SendAsync(new ArraySegment<byte>(frame.Bytes), kind, true, stop.Token);
+                foreach (Frame frame in unsent.GetConsumingEnumerable())
+                {
+                    if (frame.Kind == FrameKind.Close || !isClosing) Framing.Write(stream, frame);
+                    if (frame.Kind == FrameKind.Close) return;
+                }
             }
-            await socket.CloseOutputAsync(WebSocketCloseStatus.NormalClosure, "", stop.Token);
+            catch (Exception)
+            {
+                // The terminal's last words may be still to read. The reader reports the end.
+                stop.CancelAfter(CloseWithinMs);
+            }
         }
     }
 }

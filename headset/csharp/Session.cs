@@ -158,7 +158,7 @@ namespace Statite
                 if (!link.Connection.TryTake(out Frame frame)) break;
                 OnHeard();
                 if (IsClosed) break;
-                if (frame.IsText) OnControl(link, Message.Parse(frame.Bytes));
+                if (frame.Kind == FrameKind.Text) OnControl(link, Message.Parse(frame.Bytes));
                 else OnData(link, frame.Bytes);
             }
             if (!IsClosed) stations.Watch(now);

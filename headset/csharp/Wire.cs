@@ -54,7 +54,7 @@ namespace Statite
             var bytes = new byte[8 + payload.Length];
             for (int place = 0; place < 8; place++) bytes[place] = (byte)(number >> (56 - 8 * place));
             payload.CopyTo(bytes, 8);
-            return new Frame { Bytes = bytes };
+            return new Frame { Kind = FrameKind.Binary, Bytes = bytes };
         }
 
         /// <summary>A copy, since an input that is sent again must have the same bytes.</summary>

@@ -49,6 +49,12 @@ class Site:
             client.send(self.noise(self.draw.choice([1, 80, 80, 80, 3000, 9000]), self.draw.choice([b"n", b"R"])))
             time.sleep(0.02)
 
+    def load_both_ways(self, client: Driver) -> None:
+        for _ in range(6):
+            for _ in range(20):
+                client.send(b"B\2", *(self.noise(20_000, b"R") for _ in range(4)), *(self.noise(20) for _ in range(20)))
+            client.must_catch_up()
+
 
 def check(seconds: int = 10, has_tls: bool = False) -> Callable[[Callable[[Site], None]], None]:
     """Declares the function as a case for each client."""
@@ -139,6 +145,14 @@ def confirms_outputs_past_its_own_backlog(site: Site) -> None:
     client.must(lambda: len(client.said("output")) > 200, "confirm its outputs", 25)
     radio.bytes_a_second_up = None
     client.must_catch_up()
+
+
+@check(30)
+def sends_whole_frames_while_it_answers_pings(site: Site) -> None:
+    """A ping follows each part of an output. A WebSocket library may mix its answers up with the frames that it is given."""
+    client = site.served()
+    site.load_both_ways(client)
+    demand(site.radios[0].upgrades == 1, f"it connected {site.radios[0].upgrades} times on a sound link")
 
 
 @check(20)
@@ -279,5 +293,4 @@ def speaks_tls_only_to_a_station_that_it_trusts(site: Site) -> None:
     demand("opened" not in site.cluster.stations.log("farm/1"), "it gave its token to a station that it cannot verify")
     os.environ.update(site.authority.trusting_environment())
     client = site.served()
-    site.stream(client, 1)
-    client.must_catch_up()
+    site.load_both_ways(client)
