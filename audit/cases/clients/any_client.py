@@ -248,8 +248,9 @@ def carries_on_after_its_program_was_suspended(site: Site) -> None:
 
 @check()
 def gives_way_to_a_newer_connection(site: Site) -> None:
-    older = site.served()
-    newer = site.start("afresh")
+    token = site.cluster.token(site.session)
+    older = site.served(token=token)
+    newer = site.start("afresh", token=token)
     older.must(lambda: older.said("ended") == [["displaced"]], "end when it was displaced")
     newer.must(lambda: newer.said("afresh"), "take over")
     newer.send(b"mine now")
