@@ -55,8 +55,9 @@ The stations were restarted in each pass too, and a source was killed in the mid
 | Run | Inputs served, of those offered | Refusals | Broken promises | Longest wait | Resuming after a kill, at worst |
 |---|---|---|---|---|---|
 | Hosts only. The patch missed the stations, so `raise` was rightly refused, and named them | 4,259,878 of 4,259,878 | 0 | 0 | 278 ms | 171 ms |
+| Hosts and stations, then `raise 7`, and a killed source after it | 4,259,878 of 4,259,878 | 0 | 0 | 184 ms | 163 ms |
 
-The promises on time were not judged. Planned handovers paused for 19 ms at the median and 243 ms at p95, which was not looked into, since the machine was busy.
+The promises on time were not judged. Planned handovers paused for 243 ms at p95 in the first run and 40 ms in the second, which was not looked into, since the machine was busy. One binary played both builds.
 
 ## Found on the way
 
