@@ -53,6 +53,27 @@ All their 20,518 reports of bookings arrived. So the fleet cannot be rehearsed o
 **120 labs on one machine** met, agreed on the layout, and had all their hosts listening. They then filled the disk while creating sessions, at about 160 MB each, and were ended. So nothing beyond that point was rehearsed with more than ten.
 A machine's `share.json` had 88 kB after 40 s, and 26 kB with gzip. We estimate 1 MB and 0.25 MB for 15 minutes.
 
+## The one run at full load
+
+**The layout has not run on many machines.** [Its first step](the-600-with-stations.md), a few sessions on one borrowed machine, missed 10 ms twice, so no more were borrowed.
+
+[`benches/four-cells.sh`](../benches/four-cells.sh) ran once at 5398e35c: four labs on 8 cores each of one machine, with one disk. They had 16 full sessions in the North Sea, on links of 310 Mbit/s under a sky twice as fast, for 3 minutes with a plane drained.
+**It failed** promises 8 and 9, and the check of the lab itself, whose relay was 10 ms late at p99. It served all 13.5 million inputs, with no refusal and no late successor.
+
+| ms | Count | p50 | p95 |
+|---|---|---|---|
+| Pause | 42 | 15.3 | 51.0 |
+| Switch | 42 | 13.9 | 26.7 |
+| Control | 1,807 | 10.5 | 58.9 |
+| Latency above the floor | 13.5 million | 11.5 | 27.6 |
+| Bare path, before the load | 32 | 0.5 | 3.0 |
+| Bare path, under load | 360 | 5.8 | 14.5 |
+
+The control is as high as the pause, so these are not stalls of handovers. The hypervisor withheld 102 core-seconds, against 0 and 3 in the runs before and after. But the control is four times the bare path, so that may not be all of it.
+The links were full at times, and one carried 1.05 of its capacity in its busiest second. One run cannot separate those from the shared disk and the cores.
+
+All 20,144 reports of bookings arrived. Of 463 processes, none was started by a packet under load. The longest catch-up took 1.1 s. Hosts took 180 µs an input and the labs 122.
+
 ## The plan
 
 `statite plan scenarios/fleet-cells.toml --machine cores=8,memory_gib=32,log_disk_gib=8,disk_gib=24 --machines 120` takes 14 s. The labs need no forecast in this layout.
