@@ -72,6 +72,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Reusing freed blocks](block-cache.md) | Busy threads keep a stack of blocks in front of mimalloc |
 | [The release profile](release-profile.md) | Link-time optimisation saves 2 to 4% for five times the build, and is left off |
 | [Timeouts that fit the crew](fitting-timeouts.md) | The source tells each follower a timeout of 45 ms or more, and the lease follows from it |
+| [The slowest failovers](the-slowest-failovers.md) | A fence's lease is fitted too, and a busy source that limps is judged by all its stalls |
 | [A dead station, and a slow one](a-dead-station.md) | Pings tell them apart. Only the silent one is given up sooner |
 | [Not collapsing](not-collapsing.md) | A crew that is all late replaces nobody for being slow |
 | [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |

@@ -98,7 +98,7 @@ The backlog needs no pacing of its own. It is about 70 KB for each session, and 
 
 - Whether a source should run no turns while it gets no answers, so that its copy never strays. A batch that is under way at the stall would stray anyway, and the delta sync covers both.
 - A split vote still costs 250 to 500 ms, since a candidate does not know how far the other voters are.
-- A fence's promise is 375 ms, so a successor that dies at once costs as much as before.
+- A fence's promise was 375 ms, so a successor that died at once cost as much as before. [It is now fitted too](the-slowest-failovers.md).
 - An idle session fails over in about 0.2 s, by arithmetic. Less would take more heartbeats.
 - `failover_s` also counts a client's absence during which the session moved, so `faults.toml` reports 70 s.
 - `Peak` in `member/timeouts.rs` and `RecentMax` in `delays.rs` are two ways to remember a recent maximum.

@@ -116,10 +116,9 @@ By reading, unless it says otherwise:
 
 ## Since timeouts are fitted
 
-- The slowest resumption in `source-loss.toml` takes 0.47 to 0.50 s, where the median takes 0.10. It has not been traced.
 - One run of that scenario paused for 54 to 76 ms in five planned handovers between the same two hosts, while the relay dropped packets. Two more runs of the seed did not.
-- `limping.toml` has one wait of 2.2 s. The rule for limping sources can also hand a backlog back to a faster predecessor, which adds two moves.
-- `faults.toml` refused a session after a single fault, and one input waited 30 s, in a run whose three relay threads were late. It has not been run with six.
+- `source-loss.toml` and `limping.toml` [still miss their targets](the-slowest-failovers.md) at the worst input. The rule for limping sources can also hand a backlog back to a faster predecessor, which adds two moves.
+- `faults.toml` once refused a session after a single fault, in a run whose three relay threads were late. Two more runs of the seed did not.
 - The fixed seeds of `crates/sim/tests/seeds.rs` meet open bugs by chance whenever timing changes. Seed 274 met T1635, and passes only because later changes redrew it. The others that failed led to the fixes of R1522 and T1950.
 - Unanswered marks between notes have no model of their own. The station's rule for them is the model's rule for early notes.
 - Workers and the cuts that a donor keeps do not count each other's memory, so a host can pass its limit for 10 s.
@@ -128,7 +127,5 @@ By reading, unless it says otherwise:
 - A high price for two members in one plane puts [0.4% of crews in a single plane](losing-a-plane.md).
 - Dry runs know neither the `stutter` fault nor `expect.latency_max`.
 - `member/mod.rs`, `node/replica.rs`, `io.rs` and `machine.rs` in `protocol` have over 600 lines each.
-- `slow_source_is_excused` accepts any `TooSlow` move of host 0 as proof of its set-up, even one from before the load rose. It should count only later ones.
-- T2200 has no test, since its seed no longer fails and no story shows it.
 - Data directories that `1795fee3` wrote are refused with a clear error, since a crew has gained its version within format 6. No release wrote them.
 - The plane pass costs hosts 8% more than at `3b93b6a9`, and stations about 40% more.

@@ -1,6 +1,7 @@
 # Leaving a source that limps
 
 A source hands over when its inputs keep waiting for something that they would not wait for on a follower. The rule is `protocol/src/source/service.rs`.
+[A later entry](the-slowest-failovers.md) changes how turns and stalls are counted.
 
 ## The problem
 
