@@ -248,3 +248,9 @@ fn a_close_owes_nothing_to_a_client_that_has_yet_to_connect() {
 fn an_unknown_call_is_retold_after_two_upgrades_in_a_row() {
     expect_no_failure(22_000_003_201);
 }
+
+/// T2470.
+#[test]
+fn a_source_without_its_copy_does_not_answer_every_answer_with_more_notes() {
+    expect_no_failure(54_000_010_836);
+}
