@@ -54,7 +54,7 @@ A copy that needs under 60% of a core takes no lines if its base came over a ful
 |---|---|---|
 | Today's, four runs | 6 to 9, and 14 to 23 s | None |
 | Lines if replay would take over 1 s, two runs | 4 and 7, and 8 s | One in draw 165, by 2 ms |
-| Over 2 s | Not run | One |
+| Over 2 s, twelve runs | 2 to 9, and 5 to 16 s | One in draw 165 |
 
 Lines go before bases, and in draw 165 the last base had no time to spare. A late successor can refuse clients and a slow standby seldom does, so we kept the rule.
 The next design would have the source say whether other bases on that link are in danger, as it does for pages.

@@ -1,6 +1,6 @@
 # Logs go round a link that they would fill
 
-A source sends a log by one or two other hosts over its site when logs alone are about to fill a link. That ended most refusals in dry runs of 1,800 sessions.
+A source sends a log by one or two other hosts over its site when logs alone are about to fill a link. That ended most refusals in dry runs of 1,800 sessions, but not all: **the target of three fresh seeds each was missed by one run.**
 
 ## The problem
 
@@ -57,16 +57,24 @@ The forecast has the fleet's 600 sessions at 45% of their fullest link, so they 
 
 ## Results
 
-These have the usual step of 20 ms, and the scenarios as they are. No run after the change had a late successor.
+These have the usual step of 20 ms, and the scenarios as they are. Only the run that is marked had a late successor.
 
 | Code | `europe-1800.toml`: seed and refusals | `europe-1800-large.toml` |
 |---|---|---|
 | `4575be64` | 53000: none. 53004: 13 | 53001: one. 53005 and 53006: none |
 | The bold row, with [lines after a slow base](catching-up-by-lines.md#after-a-slow-base) | 53004: none | 53001: none |
 | What we kept, with those lines | 53010: none | 53011: none |
-| **What we kept** | 53020 and 53021: none | 53020 and 53021: none |
+| What we kept, with lines if replay takes over 2 s | 53030 to 53035: none | The same seeds: one in 53032, with a late successor |
+| The same without `link_priority` | 53030 to 53032: none | The same seeds: two in 53032 |
+| What we kept | 53020 and 53021: none | 53020, 53021 and 53032: none |
+| The same without `link_priority` | 53020: none | 53020: none |
+| **What we kept, at `21bd1398`, on the three seeds chosen for the target** | **53050 to 53052: none** | **53050 and 53051: none. 53052: two** |
 
-The margin is not wide. An input waited for up to 0.9 s, and a fifth more load brings refusals back. Each run of the last row also has 6 to 9 copies that take over 4 s to catch up, at worst 23 s.
+With the code that we kept, each run also has 4 to 10 copies that take over 4 s to catch up, at worst 23 s. We read two of the three runs that had refusals:
+
+- **53052.** One session was refused twice, for at most 0.6 s, within 4 s of the drain. Its log was waiting for a full link. Probably all the new learners' logs started before any booking had been heard, which W was meant to prevent.
+- **53032, with lines.** One session was refused for **68 s**. It reached a host 11 s before that one set, and for the next 67 s invited no successor, although it had chosen one. So its base was waiting in a link's queue.
+  We did not see why. A base that cannot arrive in time goes after all that can, and under orbits those never stop coming. That order was designed for one pass, and is the first thing to look at.
 
 With links of 775 Mbit/s, which stand for 600 sessions, one run before the change without `link_priority` and one after it with that had no refusal and no late successor in 200 s.
 Dry runs of `slow-sky.toml`, `slow-successor.toml`, `large-states.toml` and `uneven.toml` at `4575be64`, one each, had none either. No input waited over 40 ms, and no catch-up took over 1.2 s.

@@ -21,8 +21,9 @@ Dry runs of it and of `slow-successor.toml` have no late successor, and no input
 
 At `21bd1398`, one real run of `slow-successor.toml` on 32 cores had no refusal, and its longest catch-up took 1.94 s. It missed only the median, with 4.97 ms.
 
-Two ways to be late remain:
+Three ways to be late remain:
 
+- In one dry run of 1,800 sessions, a successor's base [did not start for 67 s](../logs-round-full-links.md#results), and its session was refused for about as long.
 - At 1,800 sessions, heavy copies [replay for up to 23 s after a slow base](../catching-up-by-lines.md#after-a-slow-base).
 - One real run of `source-loss.toml`, with seed 96003, refused a session that had no fault of its own, and paused for 5 s. A base that was due in 2 s took 13.7, beside two others of that session. The cause was not found.
   Ten dry runs with sources killed had no refusal and no wait over 0.5 s, at that commit and at `4575be64`. So it seems to need real cores, disks or jitter.
