@@ -72,6 +72,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Reusing freed blocks](block-cache.md) | Busy threads keep a stack of blocks in front of mimalloc |
 | [The release profile](release-profile.md) | Link-time optimisation saves 2 to 4% for five times the build, and is left off |
 | [Timeouts that fit the crew](fitting-timeouts.md) | The source tells each follower a timeout of 45 ms or more, and the lease follows from it |
+| [The slowest failovers](the-slowest-failovers.md) | A fence's lease is fitted too, and a busy source that limps is judged by all its stalls |
 | [A dead station, and a slow one](a-dead-station.md) | Pings tell them apart. Only the silent one is given up sooner |
 | [Not collapsing](not-collapsing.md) | A crew that is all late replaces nobody for being slow |
 | [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |
@@ -138,6 +139,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 |---|---|
 | [What the farm's slowest inputs are made of](the-farms-tail.md) | The shared disk, a saturated live thread and the machine's host. Two remedies were reverted |
 | [Where the time goes](where-the-time-goes.md) | Processor time, waiting and the phases of a handover, beside their limits, at the largest size of one machine |
+| [Details moved from the manual](details-moved-from-the-manual.md) | Tuning that the pages for apps' authors used to describe |
 | [What the fixes cost](cost-of-the-fixes.md) | About 9 ms more latency on the farm, and a longer pause |
 | [The time that CI takes](ci-time.md) | Its steps overlap, timed cases own their cores, and a quick run checks one change |
 | [Stations in the lab](stations-in-the-lab.md) | The load runs in a station's process, or over WebSockets to separate ones |

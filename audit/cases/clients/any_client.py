@@ -49,6 +49,12 @@ class Site:
             client.send(self.noise(self.draw.choice([1, 80, 80, 80, 3000, 9000]), self.draw.choice([b"n", b"R"])))
             time.sleep(0.02)
 
+    def load_both_ways(self, client: Driver) -> None:
+        for _ in range(6):
+            for _ in range(20):
+                client.send(b"B\2", *(self.noise(20_000, b"R") for _ in range(4)), *(self.noise(20) for _ in range(20)))
+            client.must_catch_up()
+
 
 def check(seconds: int = 10, has_tls: bool = False) -> Callable[[Callable[[Site], None]], None]:
     """Declares the function as a case for each client."""
@@ -141,6 +147,14 @@ def confirms_outputs_past_its_own_backlog(site: Site) -> None:
     client.must_catch_up()
 
 
+@check(30)
+def sends_whole_frames_while_it_answers_pings(site: Site) -> None:
+    """A ping follows each part of an output. A WebSocket library may mix its answers up with the frames that it is given."""
+    client = site.served()
+    site.load_both_ways(client)
+    demand(site.radios[0].upgrades == 1, f"it connected {site.radios[0].upgrades} times on a sound link")
+
+
 @check(20)
 def keeps_within_the_window(site: Site) -> None:
     client = site.served()
@@ -220,6 +234,30 @@ def carries_on_from_its_stored_position_or_afresh(site: Site) -> None:
 
 
 @check(20)
+def carries_on_after_its_program_was_suspended(site: Site) -> None:
+    """As when a headset is taken off. The terminal has hung up by the time that it wakes."""
+    client = site.served()
+    site.stream(client, 0.5)
+    client.must_catch_up()
+    client.process.send_signal(signal.SIGSTOP)
+    time.sleep(12)
+    client.process.send_signal(signal.SIGCONT)
+    site.stream(client, 0.5)
+    client.must_catch_up()
+
+
+@check()
+def gives_way_to_a_newer_connection(site: Site) -> None:
+    token = site.cluster.token(site.session)
+    older = site.served(token=token)
+    newer = site.start("afresh", token=token)
+    older.must(lambda: older.said("ended") == [["displaced"]], "end when it was displaced")
+    newer.must(lambda: newer.said("afresh"), "take over")
+    newer.send(b"mine now")
+    newer.must(lambda: newer.outputs()[-1:] == [b"mine now"], "carry on")
+
+
+@check(20)
 def renews_its_token(site: Site) -> None:
     expiry = time.time() + 10
     client = site.served(token=site.cluster.token(site.session, 0, "--expires", "10s"))
@@ -256,5 +294,4 @@ def speaks_tls_only_to_a_station_that_it_trusts(site: Site) -> None:
     demand("opened" not in site.cluster.stations.log("farm/1"), "it gave its token to a station that it cannot verify")
     os.environ.update(site.authority.trusting_environment())
     client = site.served()
-    site.stream(client, 1)
-    client.must_catch_up()
+    site.load_both_ways(client)
