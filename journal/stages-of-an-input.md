@@ -108,3 +108,5 @@ The reference app then still makes about 80 entries a second, presumably for its
 
 - Seed 51000000343 failed once, in a build between two commits. A client that confirmed no outputs was congested when a voter was lost, and for 2 s had neither an acknowledgement nor a refusal. Marks played no part that the trace shows.
 - A follower takes a client's hello as the sign that it is in range. A site whose clients have all left gets no early notes, and needs none.
+- **Not timed with early notes:** `crossing.toml`, headsets at separate stations, a cut link between the stations, a dead station, `cost.toml`, the plane pass, and the farm at full length.
+  Nor has the demo had a whole, undisturbed run of the build that was kept. Its one pass had the switches above. In `smoke.toml` on a busy machine, T1403's advisory case had 3.4.
