@@ -99,6 +99,15 @@ fn a_source_that_is_never_without_work_is_replaced_as_too_slow_and_an_idle_one_a
     }
 }
 
+/// T2471.
+#[test]
+fn a_source_that_is_stuck_in_its_first_long_batch_is_replaced_as_too_slow() {
+    let mut stage = Stage::serving();
+    stage.hosts[0].turn_cost = Duration::from_millis(1500);
+    stage.run_until("the session has moved", |stage| stage.source() != Some(0));
+    assert!(stage.noticed(0, |notice| matches!(notice, Notice::Fencing { why: MoveCause::TooSlow, .. })));
+}
+
 /// Its turns are cheap, so the queue must be waiting for something else.
 #[test]
 fn a_long_queue_alone_does_not_make_a_source_too_slow() {

@@ -207,8 +207,7 @@ impl Handover {
         let &(reachable, _) =
             lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(has_lasted))?;
         // A client cannot tell a source that it does not hear from one that is stuck in its turns.
-        let is_stuck =
-            pipeline.is_some_and(|pipeline| pipeline.flat_out_for(now) > HAND_OVER_AFTER_COMPLAINT);
+        let is_stuck = pipeline.is_some_and(|it| it.has_been_stuck(now));
         let complaint = if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard };
         Some((reachable, if ctx.host.draining { MoveCause::Draining } else { complaint }))
     }
