@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use common::{Fleet, eventually, still_sky};
 use statite_host::config::{CatchUp, Engine};
@@ -130,8 +130,13 @@ fn a_source_that_slows_down_is_left() {
     let mut fleet = Fleet::start_with(still_sky(4), |config| config.engine = Engine::Cranelift);
     let mut technician = fleet.open_session();
     fleet.settled();
+    // After a slow start the client is still complaining, which can move the session once by itself.
+    technician.served_by(|_| true);
+    let complaints_end = Instant::now() + Duration::from_secs(1);
+    technician.work_until("the start is over", |_| Instant::now() > complaints_end);
     let first = fleet.operator.source_of(technician.id).unwrap().0;
     technician.served_by(|host| host == first);
+    fleet.watcher.notices.lock().retain(|(_, notice)| matches!(notice, Notice::TookOver { .. }));
 
     fleet.watcher.speeds.lock().push((first, 0.002));
     technician.served_by(|host| host != first);
