@@ -112,7 +112,6 @@ By reading, unless it says otherwise:
 - At a close, a call that is queued behind an unknown one is never reported to the app. The session waits as `unsaved`.
 - A deleted `configuration` beside an intact `disk-ids` counts as an old disk, and not as an emptied one (S901).
 - The lab's site link takes 0.1 ms, which is an assumption.
-- `docs/` has about 71,000 words, and three source files have over 600 lines: `wasm.rs`, `machine.rs` and `member/mod.rs`.
 
 ## Since timeouts are fitted
 
@@ -129,3 +128,14 @@ By reading, unless it says otherwise:
 - `member/mod.rs`, `node/replica.rs`, `io.rs` and `machine.rs` in `protocol` have over 600 lines each.
 - Data directories that `1795fee3` wrote are refused with a clear error, since a crew has gained its version within format 6. No release wrote them.
 - The plane pass costs hosts 8% more than at `3b93b6a9`, and stations about 40% more.
+
+## Since early notes
+
+- Seed 54000012980 reports that a close discarded a client's outputs. That client first said hello while the session was suspended, never joined, and was told `discarded`. The oracle's `is_too_late_for` allows only for clients that arrive within 200 ms of a close. We read it as a gap in the oracle, of K1892's kind, and have not changed it.
+- After a start that takes seconds, a client's standing complaint moves the session once, as `Unheard`, as soon as a follower is hot ([T2471](bugs/t2471-slow-source-called-unheard.md)). In those traces its first inputs reached the source about 1 s after that began to serve.
+- The bare path of a machine with its own cell syncs 2,000 times a second on the sessions' disk, and takes 0.4 of a core. Its effect on the pause was not measured.
+- The HTTP API has run only on small clusters, and surveys the hosts at every request. The stations' rule for its rights has no model.
+- The C# client has run only under Mono. Its `pending`, `settled` and joining again after a removal have no test.
+- Logs' detours have run only in dry runs and stories. A dead host on a detour would cause repeated stalls of 0.1 to 0.4 s (by reading).
+- A headset whose station freezes or is cut off waits 0.6 to 0.9 s.
+- Spacing the stations' syncs cut their cost by a quarter, with a doubtful tail, and [was not kept](stages-of-an-input.md).
