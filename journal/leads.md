@@ -131,8 +131,7 @@ By reading, unless it says otherwise:
 
 ## Since early notes
 
-- Seed 54000012980 reports that a close discarded a client's outputs. That client first said hello while the session was suspended, never joined, and was told `discarded`. The oracle's `is_too_late_for` allows only for clients that arrive within 200 ms of a close. We read it as a gap in the oracle, of K1892's kind, and have not changed it.
-- After a start that takes seconds, a client's standing complaint moves the session once, as `Unheard`, as soon as a follower is hot ([T2471](bugs/t2471-slow-source-called-unheard.md)). In those traces its first inputs reached the source about 1 s after that began to serve.
+- A healthy source that is never idle, and that a client cannot hear, may give `TooSlow` as its move's cause. No rule reads that.
 - The bare path of a machine with its own cell syncs 2,000 times a second on the sessions' disk, and takes 0.4 of a core. Its effect on the pause was not measured.
 - The HTTP API has run only on small clusters, and surveys the hosts at every request. The stations' rule for its rights has no model.
 - The C# client has run only under Mono. Its `pending`, `settled` and joining again after a removal have no test.

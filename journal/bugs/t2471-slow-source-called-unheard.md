@@ -11,7 +11,7 @@ It counts the time for which a batch has always been running or due, and remembe
 With twelve copies of the test on four cores, 9 of 88 failed. After the fix 30 of 336 still did, with all cores crowded. Traces showed another cause: the app took 3 s to compile, the client complained from its first second,
 and that complaint was still standing when the test slowed the source. The session then moved at once, before any slow turn. The log of the failure in CI fits either cause.
 
-So the test now lets the start pass before it chooses the source, and counts only the moves after that, which is stricter. The needless move after a slow start [remains](../leads.md).
+So the test now lets the start pass before it chooses the source, and counts only the moves after that, which is stricter. The needless move after a slow start is [T2473](t2473-needless-move-after-a-slow-start.md).
 
 ## Test
 `a_source_that_is_stuck_in_its_first_long_batch_is_replaced_as_too_slow`, in `crates/protocol/tests/stories/batches.rs`.
