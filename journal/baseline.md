@@ -56,3 +56,20 @@ The pause is better in two pairs of three, and cost and median latency a little 
 ## The second round's starting point
 
 Comparisons of speed in the second round start from `9228d0c`. It has the fixes for the ways in which acknowledged work could be lost, and no work on speed.
+
+## With stations
+
+Three pairs against `927b9be`, in the order shown, on 32 AMD EPYC cores. **The machine was disturbed:** *stolen* is for how many seconds its cores waited for its host's, and a quiet run has under 5.
+Every input was served, no answer was wrong, and every run failed on its pause and its median.
+
+| Seed | Commit | Stolen | Refusals | Late catch-ups | Pause p50, p95, p99, ms | Control p95, ms | Above the floor p50, p99.9, ms | µs per input |
+|---|---|---|---|---|---|---|---|---|
+| 96011 | `927b9be` | 28 | 0 | 0 | 8.4, 44.7, 50.5 | 32.0 | 4.14, 59.7 | 185 |
+| 96011 | `89f8c36b` | 148 | 0 | 0 | 6.6, 22.1, 49.7 | 26.2 | 5.48, 668 | 118 |
+| 96012 | `89f8c36b` | 114 | 0 | 1 | 8.4, 20.8, 86.3 | 33.4 | 6.66, 82.3 | 120 |
+| 96012 | `927b9be` | 458 | 36 | 11 | 23.9, 7,080, 33,040 | 262 | 9.81, 53,051 | 182 |
+| 96013 | `927b9be` | 486 | 28 | 4 | 21.2, 24,416, 37,103 | 79.9 | 10.6, 36,405 | 172 |
+| 96013 | `89f8c36b` | 318 | 0 | 1 | 10.9, 67.2, 365 | 25.4 | 8.57, 569 | 120 |
+
+Only the cost can be compared: hosts take a third less. It leaves out the stations, which the old commit lacks. The tails follow the stolen time, and the old commit's two collapses had the most.
+The new median is the higher in the first pair, and now includes the stations' notes. The runs were not repeated.

@@ -19,6 +19,21 @@ All machines were virtual, and on each, all hosts shared one disk.
 | B | 32 AMD EPYC cores and a slower disk, with nothing else of ours on it |
 | C | 8 cores, with nothing else of ours on it. These differ a good deal from one to the next |
 
+## Replaced on the page of results
+
+The columns are those of [that page](../docs/results/README.md#one-machine).
+
+| Scenario | Commit | On | Planned handovers | Pause p50, p95 | Control p95 | Above the floor p50, p99.9 | Cost | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `demo`, `--seed 52105` | `eaeac12` | B | 12 | 5.2, 5.9 | 4.4 | 2.25, 6.1 | 292 | Passes |
+| `farm`, `--duration 130s --seed 95101` | `db4fd50d` | B | 24 | 4.7, 8.2 | 6.6 | **5.13**, 10.6 | 89 | Fails, also for being too short |
+| `cost`, `--duration 32s --seed 95123 --set sky.speedup=2` | `db4fd50d` | B | 9 | 5.0, 7.2 | 6.3 | **4.99**, 9.8 | 61 | Fails, also for being too short |
+| `baseline` | `c98467f` | A | 123 | 5.0, **10.2** | 10.8 | 2.17, 10.9 | 154 | Fails |
+| `source-loss`, `--duration 66s --seed 95045` | `9bcf066d` | B | 37 | 5.3, 7.9 | 6.6 | **5.22**, 9.7 | 136 | Fails, also for being too short. All resumed within 0.50 s. An earlier, longer run paused for **56** at p95 |
+| `limping`, `--seed 95050` | `9bcf066d` | B | 3 | 4.1, 5.2 | 8.6 | **5.50**, 14.6 | 87 | Fails: the slowest input took **2,187**, and 500 is allowed. No refusal |
+| `faults`, `--duration 60s --seed 95046` | `f4916833` | B | 25 | 19.4, **38.0** | 27.8 | **6.07**, 42.1 | 136 | Fails, with **four unjustified refusals** and three late catch-ups. The lab's relay fell behind |
+| `slow-successor` | `17e19f5` | B | 72 | 6.1, 8.3 | 4.3 | 2.60, 6.2 | 112 | Passes. Catch-up within 2.57 s |
+
 ## Recorded reports
 
 These runs have their whole `report.json` here. The other sections also have runs of which only a digest was kept.

@@ -90,6 +90,33 @@ Cutting a base and sending it are one phase here, and so are loading and catchin
 
 ## Against `3b93b6a9`
 
+### With early notes, at `6ed5e10a`
+
+Three pairs in alternating order, with seeds 96021 to 96023 for the farm's 130 s, and 96031 to 96033 for 25 s of the cost run under a sky twice as fast. No run had over 4 s stolen.
+Every input was served, with no refusal and no election. Every run ends in `FAILED`, for its median and for being shorter than its scenario.
+Costs are µs an input while the load ran. The farm has 24 handovers, and the cost run only 2, so its pauses are left out.
+
+| | | Pause p50 | Pause p95 | Longest pause | Control p95 | Median above the floor | Latency p99 | Hosts | Stations | Lab | Together |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Farm | `3b93b6a9` | 6.5, 7.1, 6.5 | 8.8, 8.7, 8.3 | 10.3, 11.6, 9.9 | 10.2, 10.7, 9.3 | 11.6, 11.6, 11.4 | 27.5, 28.0, 27.5 | 115, 114, 114 | 18, 18, 19 | 105, 105, 105 | 239, 238, 238 |
+| | `6ed5e10a` | 4.6, 4.8, 4.5 | 6.2, 6.4, 6.3 | 6.2, 6.9, 6.3 | 4.7, 5.0, 5.1 | 4.0, 4.1, 4.0 | 18.8, 19.0, 18.8 | 80, 83, 79 | 18, 19, 18 | 68, 69, 68 | 167, 170, 165 |
+| Cost | `3b93b6a9` | | | | 14.8, 14.2, 12.8 | 11.4, 11.4, 11.6 | 27.6, 27.2, 27.7 | 75, 71, 77 | 18, 18, 18 | 95, 94, 96 | 187, 184, 190 |
+| | `6ed5e10a` | | | | 5.7, 4.7, 5.8 | 3.7, 3.7, 3.9 | 18.6, 18.5, 18.8 | 47, 45, 49 | 15, 14, 15 | 63, 64, 64 | 125, 123, 127 |
+
+| Goal | Result |
+|---|---|
+| A pause of 7 at p95 and 10 at p99 | Met in these short runs |
+| A pause of 6 at p95 | Missed, by 0.2 to 0.4 |
+| A median of 3.5, and then 3, above the floor | Missed. It is 4.0 |
+| Hosts' cost 0.55 times on the farm, and 0.45 without the app | Missed. It is 0.70 and 0.63 |
+
+The report's stalls for each session-hour rose on the farm, from 27.5 in each old run to 47, 112 and 126. That was not traced.
+
+In the second new run, hosts' 83 µs were 32 in live threads, 24 in replay, 16 in running the app, 6 in log writers and 4 in transfers. The busiest live thread ran 81% of the time, and the disk was 97% busy.
+From fence to takeover took 4.3 at the median and 5.1 at worst. So [what stands in the way](#what-stands-in-the-way) of the cost is as it was.
+
+### Before early notes, at `db4fd50d`
+
 Three pairs in alternating order, with seeds 95101 to 95103, 95111 to 95113 and 95121 to 95123. Every input was served. Every run ends in `FAILED`, for its median and for being shorter than its scenario.
 Costs are µs an input while the load ran. The farm has 24 handovers, so its p95 is the second worst. The plane pass has 200, and the cost run 7 to 9.
 
@@ -130,4 +157,26 @@ Costs are µs an input while the load ran. The farm has 24 handovers, so its p95
 
 With Debian's Rust in place of rustup's, `apps/inspection` does not link: `pthread_create` and its kin are undefined.
 
-Not run: `starved-pass`, `station-faults`, `large-states`, `slow-successor`, `slow-sky`, `uneven`, and any of the three main scenarios at full length.
+## Faults and other scenarios
+
+Later runs, each made once, with the whole machine. Every input was served in each, and no answer was wrong. [The page of results](../docs/results/README.md#one-machine) has the latest of each scenario.
+
+| Scenario | Commit, seed | Stolen | Result |
+|---|---|---|---|
+| `faults`, 150 s | `4575be64`, 95046 | 20 | The four unjustified refusals above did not come again, and remain unexplained. The wait of 30 s was the scenario's own silent client. After a power cut of all hosts, a source took over within 0.2 s of their return, and the slowest session reopened 3 s after it, once a copy was hot |
+| `station-faults`, 150 s | `4575be64`, 96001 | 1 | The slowest input took 129 to 150 after a station's death, and **600 to 887** when the station in use was frozen or cut off |
+| `source-loss` | `4575be64`, 96002 | 2 | Resumed in 0.10 s at the median and **1.52** at worst. The four slowest lost their source just after their crews had changed, with no other copy hot. Pause p95 14.5, two late catch-ups |
+| `source-loss`, 200 s | `e178eb38`, 95045 | 30 | 0.10 and 0.38 s. The slowest source died 28 ms after it took over. Pause p95 57.6, four late catch-ups |
+| `source-loss`, 125 s | `56e083e5`, 96002 | 39 | 0.09 and 0.12 s. Pause p95 35.5, two late catch-ups |
+| `source-loss` | `21bd1398`, 96003 | 5 | 0.10 and 0.52 s. **One refusal with no fault:** a base that was due in 2.0 s took 13.7, while three bases of that session were under way. Eight late catch-ups. Not traced further |
+| `limping` | `56e083e5`, 95050 | 38 | **Three unjustified refusals.** Latency 57 at p99 and 2,667 at worst, under the source that runs for 10 ms in each 60 |
+| `limping` | `21bd1398`, 95050 | 56 | **Eleven unjustified refusals**, under the same fault. Latency 86 and 2,949 |
+| `limping` | `0600a3a0`, 95050 | 3 | No refusal. Latency 39 and 744. The next worst fault cost 247 |
+| `limping`, 160 s | `89f8c36b`, 95050 | **2,339** | With nearly half of its cores taken away, the machine was overloaded from the start: 66 refusals, and waits of 95 s. It says nothing about that commit's fix |
+| `slow-successor` | `21bd1398`, 96004 | 1 | Keeps every promise but the median, with no election |
+| `demo`, on four cores | `21bd1398`, 96005 | 21 | Pause 21 and 88. In a quiet trial of early notes on four cores the median was 4.8 above the floor, so it fails there too |
+| `demo` | `6ed5e10a`, 96040 | 0 | Passes. The killed source's sessions resumed within 0.09 s |
+| `plane-pass`, 100 s, with `link_priority` | `6ed5e10a`, 96041 | **128** | No refusal or late catch-up. Pause 53 and 211, which is worse than without priority at `db4fd50d`, but with more stolen. **There were 271 moves for 200 sessions, and some sessions moved three times where two are allowed.** Not traced |
+
+Not run on this code: `farm` and the other main scenarios at full length, `crossing`, the farm with headsets on WebSockets or with the stations' link cut, `full-station`, `slow-sky`, `large-states`, `uneven`, `starved-pass`, `lossy`, and pairs of the plane pass.
+The three farm runs had no election, but come to only 2.6 session-hours.
