@@ -29,11 +29,15 @@ APP = f"""(module {apps.IMPORTS} (memory {16 * STATE_MIB}) (global $x (mut i64) 
   (drop (call $send (local.get $client) (i32.const 0) (i32.const 8)))))"""
 
 
-def serve() -> tuple[Cluster, str, Client]:
-    cluster = Cluster(3, has_network=True)
+def limit_bulk(cluster: Cluster, mbit: int = BULK_MBIT) -> None:
     assert cluster.network
     links = [(FIRST_HOST + one, FIRST_HOST + other) for one, other in itertools.permutations(cluster.hosts, 2)]
-    cluster.network.impose(links, only_bulk=True, mbit=BULK_MBIT, queue_s=0.05)
+    cluster.network.impose(links, only_bulk=True, mbit=mbit, queue_s=0.05)
+
+
+def serve() -> tuple[Cluster, str, Client]:
+    cluster = Cluster(3, has_network=True)
+    limit_bulk(cluster)
     session, client = cluster.serve("turbine", apps.from_text(APP, limits=f"memory_mib = {STATE_MIB}"))
     return cluster, session, client
 
