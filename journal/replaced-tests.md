@@ -200,3 +200,8 @@ A model that had not written them also compared these later changes:
 
 `slow_source_is_excused` showed that its load was too much for host 0 by an input that had waited 0.2 s. With [the rule for limping sources](leaving-a-limping-source.md), host 0 once left 0.33 s after the load rose, and the case could not be set up.
 It now also accepts that host's own notice that it left for being too slow. Its load and its demand are unchanged.
+
+## T905's wait for a delta sync
+
+`lost_donor_spoils_a_sound_base:during_a_delta_sync` killed the donor 2.5 s after the sync began, and failed its set-up in CI when a sync took 1.9 s. The length depends on how far replay has got first. Hurried replay was suspected, but it begins after a second, and that sync began at 0.8.
+The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill's time and the demand are the same, and a second reader found it as strict. It was not run against a build without T905's fix.
