@@ -206,6 +206,9 @@ The runs with the extended checker had 65 power cuts, 33 more in which any hosts
 - One stopped because the script gave no `--disks-are-current` for sessions that it was closing, after a station's disk had gone back.
 - Three took 20 to 62 s to serve everybody again. In the worst, the script's own bursts of output had congested the session, on a machine with a load of several hundred. The other two were not traced.
 
+Six more runs, five on `21bd1398` and one on a later build with the changes for swamped sources, were clean: 105 faults, 230,178 acknowledged inputs and 4,652 calls. So was one more of the API.
+In the first runs over TLS, watchers missed most transient outputs. That was the checker's client, which read one TLS record in 6 ms. With that mended, the same seeds missed none.
+
 ### The HTTP API
 Six backends created sessions through two servers, let clients in, revoked one and closed them, and repeated what failed. Some sent a request three times at once, and some raced two keys for a name.
 Seven runs had 456 such sessions, 7,084 requests and 122 faults of hosts, stations and servers. No key gave two sessions, no list lacked an open session or had a closed one, and no revoked client had a later input acknowledged.
@@ -225,7 +228,7 @@ Seven runs had 456 such sessions, 7,084 requests and 122 faults of hosts, statio
 | `create --from` with 11 bad files, and then killed and raced while a host and a station restart | Each name had one session |
 | The console, with foreign `Host` headers, and while hosts die and return | It followed `status`. One page called all four stations silent while three of five hosts were dead and the machine's load was in the hundreds, which did not recur |
 | About 35 malformed requests to the API, 600 idle connections, and its credential given to commands | Each was refused with a reason, or served as documented |
-| A station's certificate is replaced by nine files, six of them bad, and 700 peers stall its handshake | Its headset was never dropped, and a new one was served |
+| A station's certificate is replaced by nine files, six of them bad, and 700 peers stall its handshake | Its headset was never dropped, and a new one was served. Two of the six only had a byte order mark or a last comment, and those now load |
 
 Not tried: calls over HTTPS, jobs and calls from Rust, the C# client, the API across a change of keys, and both stations put back.
 
@@ -233,7 +236,11 @@ Not tried: calls over HTTPS, jobs and calls from Rust, the C# client, the API ac
 - When `save --all` is repeated, a session's good save is in `NAME-ID.2`, and `NAME-ID` keeps the unconfirmed one. Only `index.tsv` says so.
 - A chain of jobs that began without its state loses it again at every move, and is told each time.
 - A secret that a server repeats as a header's name reaches the app in lower case.
-- A certificate with a byte order mark, or with text after its last line, is refused. `session create` takes an empty name, which the API refuses.
+- `session create` takes an empty name, which the API refuses.
+
+### Found by reading
+The first fix of O2421 had `create` delete a session that the stations call unstarted. With both stations put back, that deleted acknowledged inputs: [O2422](bugs/o2422-create-ends-a-session-that-ran.md). The fix was taken out.
+Nothing was found in early notes, a fence's fitted lease, the API's server, or TLS. Detours of logs and the lab's new layout were only skimmed, and the C# client was not read.
 
 ### Are the changed tests as strict?
 | Change | Verdict |
@@ -242,4 +249,6 @@ Not tried: calls over HTTPS, jobs and calls from Rust, the C# client, the API ac
 | Alerts' series, in `metrics.rs` | Yes. A label that a rule names may now be one of several, as stations' series need, and stations' pages are checked too |
 | The simulator's operator discards a session that has missed its last turn | It would pass a return of O2420 that the close owned up to. A story and a case demand the turn itself |
 | The lab tries a creation again if a station was late | It is only the set-up, and a failure that lasts still fails the run |
+| `slow_source_is_excused.py` | Stricter. A move from its warm-up no longer counts |
+| The suite for any client, and the renewal of a certificate | Stricter. The new check of a displaced client uses one token, and its form with two is kept as O2400's case |
 | The cases' radio, stations' format 4, and the planted upgrade | Yes. They follow new options, a new version and moved lines |
