@@ -252,3 +252,26 @@ Nothing was found in early notes, a fence's fitted lease, the API's server, or T
 | `slow_source_is_excused.py` | Stricter. A move from its warm-up no longer counts |
 | The suite for any client, and the renewal of a certificate | Stricter. The new check of a displaced client uses one token, and its form with two is kept as O2400's case |
 | The cases' radio, stations' format 4, and the planted upgrade | Yes. They follow new options, a new version and moved lines |
+
+### On the final code
+The same model repeated the check on a release build of `e5a82f94`, with fresh seeds 5301 to 5313, six runs at a time on two cores each. Runs lasted 40 to 95 s, and no limit on time was judged.
+
+| What | Runs | Faults drawn | Records |
+|---|---|---|---|
+| The whole mix. Two runs had TLS, and three were busy enough for early notes | 10 | 134 | 235,832 acknowledged inputs, 7,236 effects, 4,810 calls, 17,009 jobs' results, 565,129 transient outputs and 35 last turns |
+| The HTTP API | 2 | 24 | 117 sessions, 1,880 requests and 22,398 acknowledged inputs |
+| The JavaScript client's live inputs | 1 | 9 | 14,228 sent and 2,600 dropped, each reported truly |
+
+No input was lost, no output or result was wrong, nothing was applied or called twice, and no secret leaked. The mix had 14 power cuts, 10 more in which any hosts' disks went back, and starts on 30 old, 26 empty and 6 damaged disks.
+
+Run 5301 was flagged and stopped early, so its sessions' final states were not compared. A station was killed during a restore, all hosts and most stations then lost power, and that station came back empty.
+The attempt kept its name as `missing`, so every repeat was refused. No host had logged anything of it. With a station emptied, nothing proves that it never ran, and the manual asks for `close --force`, which the script does not give for that state.
+
+The README's first app and the tutorial's cluster worked as typed on `21bd1398`. The demo, `cargo test` and `cargo install` were not run by this check.
+
+| Read last | Verdict |
+|---|---|
+| The fix of T2470 | Sound. An effect leaves once it is noted, whatever is wanted |
+| `a_source_that_slows_down_is_left` waits for its start to pass | Its assertion is the same, and fewer moves count. The wait steps round a needless move after a slow start, which no test shows now |
+| T905's case narrows its link until the kill | As strict. The link is whole again after the kill, and the demand is the same |
+| Seed 54000012980 of the simulator, which reports discarded outputs | A gap in the oracle. A client of a restored session's original first called during a suspension, was never admitted, and was truly told `discarded`. The operator is not told of it |
