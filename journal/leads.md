@@ -138,3 +138,6 @@ By reading, unless it says otherwise:
 - Logs' detours have run only in dry runs and stories. A dead host on a detour would cause repeated stalls of 0.1 to 0.4 s (by reading).
 - A headset whose station freezes or is cut off waits 0.6 to 0.9 s.
 - Spacing the stations' syncs cut their cost by a quarter, with a doubtful tail, and [was not kept](stages-of-an-input.md).
+- On `e5a82f94`, 12,000 fresh seeds from 55,000,000,000 broke no promise of safety. Six missed a limit on service, and were not traced: 55000001065, 55000003281, 55000004190, 55000008169, 55000010729 and 55000011884.
+- The farm's stalls for each session-hour rose from 27.5 at `3b93b6a9` to between 47 and 126. That was not traced.
+- The last change to the rule for limping sources, `566d873b`, has had only small runs. Its one whole run lost half its cores to the hypervisor.
