@@ -76,6 +76,10 @@ impl Consensus {
     /// `duty` decides who stands first.
     pub fn tick(&mut self, ctx: &mut Context, duty: Duty) {
         if let Some(before) = self.timers.ticked_at.replace(ctx.now) {
+            let late = ctx.now.since(before + TICK);
+            if 3 * late > ctx.host.unsteadiness.margin(ctx.now) && late.as_millis() > 25 {
+                ctx.notice(crate::Notice::CopyFailed(format!("LATE {} stall{}", late.as_millis(), ctx.host.delays.stall(ctx.now).as_millis())));
+            }
             ctx.host.unsteadiness.on_late_tick(ctx.now, ctx.now.since(before + TICK));
         }
         self.step_down_if_unanswered(ctx.now);
@@ -103,6 +107,10 @@ impl Consensus {
             ctx.wake_at(ctx.now + left);
         // A member whose log has not reached its own crew's entry may lack what that crew holds.
         } else if self.end() >= self.crew().since && !yields && self.is_synced() {
+            if self.timers.stood_after.is_none() {
+                let t = format!("STAND {} first{} asked{:?} {:?} joint{} promise{}", silence.as_millis(), first.as_millis(), self.heard_in_term().map(|it| it.timeout.0), self.raft.state, self.crew().is_joint() as u8, self.lease.promise_left(ctx.now).as_millis());
+                ctx.notice(crate::Notice::CopyFailed(t));
+            }
             self.timers.stood_after = Some(silence);
             self.stand(ctx);
         }

@@ -191,6 +191,12 @@ impl Timeouts {
             sent.gaps.note(now, std::mem::take(&mut sent.longest_gap), GAPS_FADE_IN);
             sent.usual_gap = sent.gaps.get(now);
         }
+        if self.ticks % 8 == 2 && self.sent.iter().any(|it| crew.voters.contains(&it.to) && (self.for_crew.is_none() || it.timeout.0 > 100)) {
+            let h = &ctx.host.unsteadiness;
+            let v: Vec<_> = self.sent.iter().filter(|it| crew.voters.contains(&it.to)).map(|it| (it.to.host().0, it.timeout.0, it.usual_gap.as_millis(), it.margin.as_millis(), it.can_serve_soon as u8)).collect();
+            let t = format!("ASK tk{} crew{:?} host{} stall{} back{} {v:?}", self.ticks, self.for_crew.map(|it| it.as_millis()), self.for_host.as_millis(), h.stalls.get(now).as_millis(), h.backoff.get(now).as_millis());
+            ctx.notice(crate::Notice::CopyFailed(t));
+        }
         self.sent.iter().any(|it| now.since(it.at) + TICK + TICK / 2 > it.timeout.span())
     }
 }
