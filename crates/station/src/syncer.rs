@@ -49,7 +49,11 @@ fn keep_syncing<'a>(
 
 fn sync(witness: &Witness) -> Result<RecordFile, StationError> {
     let (file, ticket) = witness.written();
-    file.sync()?;
+    statite_sys::probe::with(14, [0; 16], 0, witness.who());
+    if !statite_sys::probe::on(32) {
+        file.sync()?;
+    }
+    statite_sys::probe::with(15, [0; 16], 0, witness.who());
     witness.on_synced(ticket);
     Ok(file)
 }
