@@ -41,12 +41,13 @@ for f in os.listdir(d):
                 e = E[kind, s, who]; e[0].append(t // 1000); e[1].append(key); e[2].append(extra)
 shutil.rmtree(d)
 class Miss(Exception): pass
+misses = collections.Counter()
 def nxt(kind, s, who, t, key=0, must=True):
     ts, ks, _ = E[kind, s, who]; i = bisect.bisect_left(ts, t)
     while i < len(ts) and ts[i] < t + 40000:
         if ks[i] >= key: return ts[i], ks[i]
         i += 1
-    if must: raise Miss
+    if must: misses[kind] += 1; raise Miss
 rows = collections.defaultdict(list)
 load = collections.Counter()
 for (kind, s, who), (ts, ks, xs) in list(E.items()):
@@ -62,11 +63,11 @@ for (kind, s, who), (ts, ks, xs) in list(E.items()):
             t11 = nxt(11, s, src, t10, I)[0]; t12 = nxt(12, s, src, t11, seq)[0]; J = nxt(18, s, src, t12)[1]; t12b = nxt(21, 0, src, t12)[0]
             sts = []
             for w in hosts[13, s]:
-                a = nxt(13, s, w, t12, J)[0]; b = nxt(14, 0, w, a)[0]; sts.append((nxt(15, 0, w, b)[0], b, a))
-            t15, t14, t13 = max(sts); t17 = nxt(17, s, 0, t1, seq)[0]
+                a = nxt(13, s, w, t6, J)[0]; b = nxt(14, 0, w, a)[0]; sts.append((nxt(15, 0, w, b)[0], b, a))
+            t15, t14, t13 = max(sts); t16 = max(t15, t12b + 2800); t17 = nxt(17, s, 0, t1, seq)[0]
         except (Miss, ValueError): continue
         rows[V[t1 // 1000000 % len(V)]].append((t1 // 1000000, dict(tick=waited, up=t2 - t1 - 2800, hold=t3 - t2, poll=t4 - t3, strag=t4b - t4, turns=t5 - t4b, send=t6b - t5, hop=t7 - t6b - 3600,
-            fwait=t8 - t7, fsync=t9 - t8, ack=t10b - t9, back=t11 - t10b - 3600, emit=t12b - t11, down=t13 - t12b - 2800, swait=t14 - t13, ssync=t15 - t14, vouch=t17 - t15, all=t17 - t1 + waited - 12800)))
+            fwait=t8 - t7, fsync=t9 - t8, ack=t10b - t9, back=t11 - t10b - 3600, emit=t12b - t11, mark=t13 - t12b - 2800, swait=t14 - t13, ssync=t15 - t14, held=t16 - t12b - 2800, vouch=t17 - t16, all=t17 - t1 + waited - 12800)))
 order = [v for v in dict.fromkeys(V) if rows[v]]
 def line(name, f): print(f'{name:8}' + ''.join(f'{round(f(v)):>7}' for v in order))
 print(*rest); line('variant', int)
@@ -79,5 +80,6 @@ for k in 'hosts live stations writes flushes steal'.split(): line(k, lambda v: s
 for name, kind in (('rounds', 20), ('logsync', 8), ('stsync', 14)):
     n = collections.Counter(t // 1000000 for (k, _, _), e in E.items() if k == kind for t in e[0])
     line(name, lambda v: st.median([n[s] / .15 for s in secs[v]] or [0]))
+if not order: print(sorted(collections.Counter(k for (k, _, _), e in E.items() for t in e[0]).items()), misses)
 if not order or os.environ.get('TAIL'): print(open(out + '/log').read()[-int(os.environ.get('TAIL', 1500)):])
 shutil.rmtree(out)
