@@ -113,6 +113,7 @@ pub(super) fn from_raft(message: &pb::Message) -> RaftMessage {
         timeout: wire::Timeout::default(),
         promised: None,
         can_rebuild: false,
+        offer: None,
     }
 }
 

@@ -17,6 +17,7 @@ mod crossing;
 mod damage;
 mod disputes;
 mod divergence;
+mod early_notes;
 mod effects;
 mod elections;
 mod endings;

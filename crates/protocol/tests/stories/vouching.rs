@@ -5,7 +5,7 @@ use statite_protocol::{End, Facts};
 use crate::stage::{HOP, NOTING, Pid, Stage};
 
 /// The first station holds the client's connection.
-fn at_a_station() -> (Stage, Pid) {
+pub fn at_a_station() -> (Stage, Pid) {
     let mut stage = Stage::without_clients();
     let pid = stage.join(1);
     stage.processes[pid].station = Some(0);
@@ -126,7 +126,7 @@ fn what_a_station_has_released_is_on_the_disk_of_each() {
 }
 
 /// How long each input of three seconds waited for its acknowledgement and its output, in milliseconds.
-fn waits(stage: &mut Stage, pid: Pid, interval: u64) -> Vec<u64> {
+pub fn waits(stage: &mut Stage, pid: Pid, interval: u64) -> Vec<u64> {
     let (mut sent_at, mut waits) = (Vec::new(), Vec::new());
     for now in 0..3100 {
         if now < 3000 && now % interval == 0 {

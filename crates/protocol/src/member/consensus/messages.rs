@@ -14,16 +14,18 @@ use crate::member::relay::{self, Via};
 use crate::member::timeouts::Timeouts;
 use crate::member::translate;
 use crate::wire::{MemberMessage, RaftMessage, Relay, Timeout};
-use crate::{Entry, Index, MemberId, Ticket, Time};
+use crate::{Entry, Index, MemberId, Rank, Ticket, Time};
 
 const HELD_LIMIT: usize = 16_384;
 
-/// How a leader's entries leave, for the followers that do not get them directly and at once.
+/// How a leader's entries leave.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Sending<'a> {
     /// The followers whose appends are delayed and batched.
     pub deferred: &'a [MemberId],
     pub indirect: &'a [(MemberId, Via)],
+    /// See [`RaftMessage::offer`].
+    pub offer: Option<Rank>,
 }
 
 impl Consensus {
@@ -119,7 +121,6 @@ impl Consensus {
 
     /// Sends the messages that are ready, and asks for unsynced writes to be synced within `longest_delay`.
     pub fn flush(&mut self, ctx: &mut Context, longest_delay: Duration, sending: Sending) {
-        let Sending { deferred, indirect } = sending;
         self.relays.flush(ctx, self.raft.store());
         let newest = self.unsynced.back().map(|write| write.ticket);
         if newest.is_some_and(|ticket| ctx.is_open(ticket)) {
@@ -140,13 +141,13 @@ impl Consensus {
                 }
                 _ => [self.gathering.take_for(message.to), Some(message)],
             };
-            ahead.iter().flatten().for_each(|message| self.send(ctx, message, indirect));
+            ahead.iter().flatten().for_each(|message| self.send(ctx, message, sending));
         }
         self.raft.msgs = messages;
         while let Some(append) =
-            self.gathering.take(|to, due| !deferred.contains(&MemberId(to)) || ctx.is_due(due))
+            self.gathering.take(|to, due| !sending.deferred.contains(&MemberId(to)) || ctx.is_due(due))
         {
-            self.send(ctx, &append, indirect);
+            self.send(ctx, &append, sending);
         }
 
         let oldest = self.unsynced.front().map(|write| write.ticket);
@@ -155,14 +156,14 @@ impl Consensus {
             let superseded =
                 self.held.front().is_some_and(|(ticket, next)| is_free(*ticket) && covers(next, &message));
             if !superseded {
-                self.send(ctx, &message, indirect);
+                self.send(ctx, &message, sending);
             }
         }
 
         self.log_mut().read_for_followers(ctx);
     }
 
-    fn send(&mut self, ctx: &mut Context, message: &pb::Message, indirect: &[(MemberId, Via)]) {
+    fn send(&mut self, ctx: &mut Context, message: &pb::Message, sending: Sending) {
         let (mut translated, to) = (translate::from_raft(message), MemberId(message.to));
         match message.msg_type {
             kind if is_from_leader(kind) => {
@@ -184,8 +185,10 @@ impl Consensus {
         }
         if translated.is_append() {
             self.limited.entry(to).and_modify(|appended| *appended = ctx.now);
+            translated.offer =
+                sending.offer.filter(|_| !sending.deferred.contains(&to) && self.crew().voters.contains(&to));
         }
-        match indirect.iter().find(|&&(member, _)| member == to && translated.is_append()) {
+        match sending.indirect.iter().find(|&&(member, _)| member == to && translated.is_append()) {
             Some(&(_, via)) => relay::send(ctx, self.me, to, translated, via),
             None => ctx.tell(self.me, to, MemberMessage::Raft(translated)),
         }

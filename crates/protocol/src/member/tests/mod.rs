@@ -87,7 +87,7 @@ impl Group {
         replica.consensus.flush(
             ctx,
             Duration::ZERO,
-            super::Sending { deferred: &self.deferred, indirect: &[] },
+            super::Sending { deferred: &self.deferred, indirect: &[], offer: None },
         );
         let mut actions = Vec::new();
         replica.host.drain(&mut actions);

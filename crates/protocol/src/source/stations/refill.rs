@@ -59,7 +59,7 @@ impl Stations {
         } else {
             !revoked.is_empty()
         };
-        if !is_due {
+        if !is_due || Some(rank) < self.offered {
             return None;
         }
         let mut facts = Facts { last_rejected: Some(self.last_rejected?), ..Facts::default() };
