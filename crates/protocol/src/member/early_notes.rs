@@ -43,8 +43,10 @@ impl EarlyNotes {
 
 impl Consensus {
     /// For a source: whether entries follow each other so closely that the next is likely to carry an offer in time.
+    /// Until its term has a commit it cannot tell, and those entries have waited for the handover already.
     pub fn is_busy(&self) -> bool {
         self.end().index.0 >= self.committed().0 + BUSY_UNCOMMITTED
+            || self.committed_position().term < self.term()
     }
 
     /// The last entry up to `most` from which this disk could rebuild the session, if it is of the present term.
@@ -53,9 +55,9 @@ impl Consensus {
         (end.term == self.term() && self.can_rebuild()).then_some(end)
     }
 
-    /// For a source with messages to send: what any one other voter's disk would commit.
+    /// For a busy source with messages to send: what any one other voter's disk would commit.
     pub fn early_offer(&self) -> Option<Rank> {
-        if self.raft.msgs.is_empty() {
+        if self.raft.msgs.is_empty() || !self.is_busy() {
             return None;
         }
         let crew = self.crew();

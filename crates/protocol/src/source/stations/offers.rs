@@ -14,6 +14,14 @@ impl Stations {
         offer
     }
 
+    /// Whether to ask the stations how far they have got, though nothing new is committed. Usually the answers to earlier
+    /// commits' notes tell of early notes. A term's first entries have no such answers, and would wait longer than others.
+    pub(super) fn take_first_offers(&mut self) -> bool {
+        let term = |rank: Option<Rank>| rank.map(|it| it.end.term);
+        term(self.offered) > term(self.committed)
+            && std::mem::replace(&mut self.asked_after_offer, self.offered) < self.offered
+    }
+
     fn is_owed_revocations(&self, link: &StationLink) -> bool {
         link.record.as_ref().is_some_and(|record| self.revoked.iter().any(|&it| !record.makes_up_for(it)))
     }
