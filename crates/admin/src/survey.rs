@@ -50,6 +50,10 @@ pub enum NameError {
     Unsure { name: String, gap: Box<Gap> },
     #[error("session {id} is called `{name}` already; close it, or choose another name")]
     Taken { name: String, id: SessionId },
+    #[error("`{0}` would be taken for an id; choose another name")]
+    LikeAnId(String),
+    #[error("a name may have at most {most} bytes, and this has {0}", most = super::LONGEST_NAME)]
+    TooLong(usize),
 }
 
 impl Operator {
@@ -154,6 +158,14 @@ impl Operator {
 }
 
 impl Survey {
+    /// What the hosts said, for another thread. Those that gave no status count as unreachable.
+    pub fn copy_of_hosts(&self) -> Self {
+        let copy = |(process, status): &(ProcessId, Result<HostStatus, _>)| {
+            (*process, status.as_ref().cloned().map_err(|_| OperatorError::Unreachable(*process)))
+        };
+        Self { hosts: self.hosts.iter().map(copy).collect(), ..Self::default() }
+    }
+
     pub fn answering(&self) -> impl Iterator<Item = (ProcessId, &HostStatus)> {
         self.hosts.iter().filter_map(|(process, status)| Some((*process, status.as_ref().ok()?)))
     }

@@ -1,8 +1,9 @@
 //! `statite session`: start, inspect, move, upgrade, save, restore and end sessions.
 
-mod close;
+pub mod close;
 pub mod condition;
-mod create;
+pub mod create;
+mod create_many;
 pub mod describe;
 mod disagreement;
 mod doubtful_bases;
@@ -10,7 +11,7 @@ mod forced_close;
 mod later_owners;
 mod many;
 mod open_calls;
-mod outcome;
+pub mod outcome;
 mod restore;
 mod resume;
 mod save;
@@ -108,7 +109,7 @@ pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
         exit::verdict(outcome.is_success)
     };
     match action {
-        Action::Create(args) => create::run(args, operator, &out),
+        Action::Create(args) => create::run(args, operator).map(print),
         Action::List => list(operator, &out),
         Action::Show { session, handovers } => show(operator, &out, &session, handovers),
         Action::Move { session, to, wait } => hand_over(operator, &out, &session, to, wait),
