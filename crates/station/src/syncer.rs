@@ -30,7 +30,11 @@ fn keep_syncing<'a>(
     let (mut live_bytes, mut is_making_next) = (witness.written().0.length, false);
     let (mut slack, (made, next)) = (FIRST_SLACK_BYTES, mpsc::channel());
     while witness.wait_until_sync_is_due() {
+        let began = std::time::Instant::now();
         let file = sync(witness)?;
+        if statite_sys::probe::on(1024) {
+            thread::sleep(std::time::Duration::from_micros(1300).saturating_sub(began.elapsed()));
+        }
         if let Ok(new) = next.try_recv() {
             (live_bytes, slack, is_making_next) = (compact(witness, directory, new?)?, SLACK_BYTES, false);
         } else if file.length > 2 * live_bytes + slack && !is_making_next {
@@ -49,7 +53,11 @@ fn keep_syncing<'a>(
 
 fn sync(witness: &Witness) -> Result<RecordFile, StationError> {
     let (file, ticket) = witness.written();
-    file.sync()?;
+    statite_sys::probe::with(14, [0; 16], 0, witness.who());
+    if !statite_sys::probe::on(32) {
+        file.sync()?;
+    }
+    statite_sys::probe::with(15, [0; 16], 0, witness.who());
     witness.on_synced(ticket);
     Ok(file)
 }

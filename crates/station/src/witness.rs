@@ -126,7 +126,12 @@ impl Witness {
         inputs: impl Iterator<Item = StationInput<Sender>>,
     ) -> Option<Vec<StationAction<Sender>>> {
         let (mut state, now) = (self.lock(), self.now());
-        inputs.for_each(|input| state.station.handle(now, input));
+        inputs.for_each(|input| {
+            if let StationInput::Host { message: wire::ToStation { session, request: wire::HostRequest::Mark(rank) | wire::HostRequest::Note { rank, .. } }, .. } = &input {
+                statite_sys::probe::with(13, session.0, rank.end.index.0, self.who());
+            }
+            state.station.handle(now, input)
+        });
         let to_send = self.act(&mut state).then(|| std::mem::take(&mut state.to_send));
         self.release(state);
         to_send
@@ -159,6 +164,10 @@ impl Witness {
             self.link.send(vouches.chunks(VOUCHES_AT_ONCE).map(|it| wire::encode(&it)));
         }
         outlets.iter().for_each(|it| it.wake());
+    }
+
+    pub(crate) fn who(&self) -> u64 {
+        (std::ptr::from_ref(self).addr() as u64 % 16_777_213)
     }
 
     pub(crate) fn held_counts(&self) -> HeldCounts {

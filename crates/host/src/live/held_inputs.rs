@@ -42,7 +42,7 @@ impl HeldInputs {
     ) -> impl Iterator<Item = Input> + use<'_> {
         let (mut earlier, mut input) = (0, Some(input));
         if let Some(Input::Client { session, message: ClientMessage::Inputs(_), .. }) = input {
-            if self.is_on && self.inputs.len() < MOST_HELD && may_delay(session) {
+            if self.is_on && !statite_sys::probe::on(1) && self.inputs.len() < MOST_HELD && may_delay(session) {
                 self.until.get_or_insert_with(|| now() + HOLD_FOR);
                 self.inputs.extend(input.take().map(|it| (session, it)));
             // The source would take inputs that overtook others for a loss.

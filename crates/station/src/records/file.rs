@@ -76,6 +76,9 @@ impl RecordFile {
 
     /// The header is written afterwards, so it never claims more than is durable, whenever it reaches the disk.
     pub fn sync(&self) -> Result<(), StationError> {
+        if statite_sys::probe::on(16) {
+            return self.file.sync_data().map_err(at(&self.path));
+        }
         let write_header = |()| self.file.write_all_at(&format::header(self.length), 0);
         self.file.sync_data().and_then(write_header).map_err(at(&self.path))
     }

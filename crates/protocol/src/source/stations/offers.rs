@@ -6,7 +6,8 @@ use crate::member::Consensus;
 
 impl Stations {
     /// What voters may be told that they can note.
-    pub fn offer(&mut self, consensus: &Consensus) -> Option<Rank> {
+    pub fn offer(&mut self, consensus: &Consensus, on: bool) -> Option<Rank> {
+        if !on { return None; }
         // An early note may be lost with its station's disk, so a refill waits for the commit of the last offer.
         let needs_refill = |it: &StationLink| it.needs_refill_since.is_some() || self.is_owed_revocations(it);
         let offer = consensus.early_offer().filter(|_| !self.links.values().any(needs_refill));
