@@ -85,6 +85,8 @@ pub enum OwnerError {
         "the hosts of session {0} have not recorded who owns its state; see `statite session show`, and try again"
     )]
     Undecided(SessionId),
+    #[error("session {0} has been closed meanwhile, and does not run. Keep any save of its state")]
+    Closed(SessionId),
     #[error("session {0} has taken the state over first")]
     Overtaken(SessionId),
     #[error("{}", OperatorError::StationNeeded(*.0))]
@@ -180,7 +182,10 @@ impl Operator {
                 }
                 // Only now has the last owner stopped calling the service.
                 self.await_rejections(search, next, give_up)?;
-                return self.tell_owner(search.survey, new_owner, next, give_up);
+                return match self.tell_owner(search.survey, new_owner, next, give_up)? {
+                    Arbiter::Log(_) => Ok(()),
+                    Arbiter::Tombstones(_) | Arbiter::Nobody => Err(OwnerError::Closed(new_owner)),
+                };
             }
             wait_until(give_up, record.session)?;
         }
@@ -244,13 +249,14 @@ impl Operator {
         }
     }
 
+    /// Returns who has recorded it.
     fn tell_owner(
         &mut self,
         survey: &Survey,
         session: SessionId,
         owner: Owner,
         give_up: Instant,
-    ) -> Result<(), OwnerError> {
+    ) -> Result<Arbiter, OwnerError> {
         let (mut newer, mut surveyed_at) = (None, Instant::now());
         loop {
             // Its source may be on a host that was silent at first.
@@ -259,7 +265,7 @@ impl Operator {
             }
             let record = self.read_ownership(newer.as_ref().unwrap_or(survey), session);
             if self.record_owner(&record, owner)? {
-                return Ok(());
+                return Ok(record.arbiter);
             }
             wait_until(give_up, session)?;
         }

@@ -217,10 +217,11 @@ impl Operator {
         session: &SessionSurvey,
         survey: &Survey,
         accepts_doubt: bool,
+        close_as_announced: Request,
     ) -> Result<(), CallError> {
         let id = session.id();
         // The first look keeps a close that has to wait from holding the owner up with its announcements.
-        for request in [Request::AnnounceClose(id), Request::CloseAsAnnounced(id)] {
+        for request in [Request::AnnounceClose(id), close_as_announced] {
             self.pass_rejections_to(id, session.origin(), survey, accepts_doubt)?;
             self.call(source, &Call::Node(request)).map_err(|_| CallError::Unlogged)?;
         }

@@ -185,10 +185,12 @@ impl World {
         if let Some((_, force)) = session.closes.filter(|&(from, _)| now >= from && !status.is_closed()) {
             (session.oracle.requests.closed, session.oracle.requests.forced) = (true, force);
             session.first_close_at.get_or_insert(now);
-            // No session here is saved and no effect is rejected, so a close keeps only an app, a call or a last turn
-            // that has failed.
-            let has_failed =
-                status.untold.as_ref().is_some_and(|it| it.failed_calls > 0 || it.has_missed_last_turn);
+            // No session here is saved and no effect is rejected, so a close keeps only jobs, or an app, a call or a
+            // last turn that has failed.
+            let owed = status.owed();
+            let has_failed = owed.jobs > 0
+                || !owed.unsent_calls.is_empty()
+                || owed.untold.is_some_and(|it| it.failed_calls > 0 || it.has_missed_last_turn);
             if status.state == Some(State::Unsaved) && (session.suspended_at.is_some() || has_failed) {
                 self.operate(*source, Request::LogSaving { session: id, saving: Saving::Unwanted })?;
             }

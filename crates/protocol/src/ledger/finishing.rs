@@ -1,4 +1,4 @@
-//! What a close owes the app: the answers to its effects. See `journal/answers-during-a-close.md`.
+//! What a close owes the app: its answers, its results and its last turn. See `journal/answers-during-a-close.md`.
 
 use std::time::Duration;
 
@@ -10,6 +10,8 @@ use crate::{Event, Index, Seq, Tenure};
 
 /// An operator is told of this many rejections by number.
 const REJECTIONS_NAMED: usize = 8;
+/// An app may make each such call again as soon as it is told.
+const MOST_TOLD_UNSENT: usize = 256;
 
 /// A close has begun, and the app is given its answers before its turns stop.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,7 +46,15 @@ impl Ledger {
 
     /// Whether a close would keep an answer, a result or its last turn from the app.
     pub(crate) fn app_awaits_more(&self) -> bool {
-        self.unanswered_effects() > 0 || self.calls.are_under_way() || self.owes_last_turn()
+        self.unanswered_effects() > 0
+            || self.calls.are_under_way()
+            || self.jobs.unanswered() > 0
+            || self.owes_last_turn()
+    }
+
+    /// Whether all that is left is calls behind an unknown one, which the app has had every chance to give up.
+    pub(crate) fn has_only_blocked_calls(&self) -> bool {
+        self.owes_calls() && !self.app_awaits_more() && self.unsent_at_close.len() < MOST_TOLD_UNSENT
     }
 
     pub(crate) fn takes_inputs(&self) -> bool {
@@ -66,12 +76,12 @@ impl Ledger {
         let suspended_at = self.finishing.and(self.suspension.as_ref()).map(|it| it.position.index);
         !self.closes_with_save
             && saved < self.last_rejection.max(suspended_at.unwrap_or_default())
-            && self.untold().is_some_and(|it| it.has_failure())
+            && self.owed().has_failure()
     }
 
     /// The answers that have come and that the app will never handle, since its turns have stopped. A session that has
     /// given up its state has none, because its successor is given them.
-    pub(crate) fn untold(&self) -> Option<Untold> {
+    pub(super) fn untold(&self) -> Option<Untold> {
         if self.closure == Closure::Open || self.ownership.tenure != Tenure::Current {
             return None;
         }

@@ -114,6 +114,9 @@ impl Node {
             Request::CloseAsAnnounced(session) => {
                 self.source(now, session).and_then(|it| it.close_as_announced(now))
             }
+            Request::CloseForSave { session, as_announced } => {
+                self.source(now, session).and_then(|it| it.close_for_save(now, as_announced))
+            }
             Request::LogRejections { session, rejections } => {
                 return self.log_rejections(now, session, rejections);
             }
@@ -216,7 +219,7 @@ impl Node {
             let spec = SessionSpec::clone(&member.consensus.spec).into();
             Trace::Held {
                 spec,
-                progress: member.ledger().map(Progress::of),
+                progress: member.ledger().map(|it| Progress::of(it).in_version(member.version())),
                 confirmed: member.is_confirmed(),
                 owner: self.logged_owner(session),
             }

@@ -147,6 +147,13 @@ impl Sender {
         due_at.min(silent_at.unwrap_or(Time::NEVER)).min(deadline)
     }
 
+    /// Ends a call as not sent if it has been tried, and no request can have written a byte or may yet.
+    pub fn stop_if_unreachable(&mut self, cause: &str) {
+        if self.outcome.is_none() && self.unsent.is_some() && !self.may_have_arrived && self.open.is_empty() {
+            self.stop(cause);
+        }
+    }
+
     fn stop(&mut self, cause: &str) {
         let why = self.failure.as_ref().map_or(cause.into(), |failure| format!("{cause}: {failure}"));
         self.outcome =

@@ -89,9 +89,7 @@ impl CallQueues {
                     Some(CallOutcome::NotSent("its deadline passed while it waited in the queue".into()))
                 }
                 None if behind.is_some_and(OpenCall::is_unknown) && ledger.closure != Closure::Open => {
-                    Some(CallOutcome::NotSent(
-                        "the session was closed while it waited behind an unknown call".into(),
-                    ))
+                    Some(closed_behind_an_unknown_call())
                 }
                 None if behind.is_some() => None,
                 None => {
@@ -102,6 +100,17 @@ impl CallQueues {
             if let Some(outcome) = outcome {
                 pending.is_ended = true;
                 notes.push(Note::CallEnded(Box::new(CallResult { call, outcome })));
+            }
+        }
+    }
+
+    /// For a close that [has only blocked calls](Ledger::has_only_blocked_calls) left, while the app can still be told.
+    pub fn end_blocked(&mut self, committed: &Ledger, notes: &mut Vec<Note>) {
+        for (&call, pending) in self.pending.iter_mut().filter(|(_, it)| !it.is_claimed && !it.is_ended) {
+            if committed.calls.get(call).is_some_and(|it| it.claim.is_none() && it.outcome.is_none()) {
+                pending.is_ended = true;
+                let result = CallResult { call, outcome: closed_behind_an_unknown_call() };
+                notes.extend([Note::CallEnded(result.into()), Note::UnsentAtClose(call)]);
             }
         }
     }
@@ -151,6 +160,9 @@ impl Pending {
         let (now, session) = (ctx.now, ctx.session);
         let is_keyed = ctx.host.keyed_services.contains(&open.call.service);
         let Some(sender) = ctx.senders().get_mut(number, at.term) else { return Some(sender_is_lost()) };
+        if calling.committed.closure != Closure::Open {
+            sender.stop_if_unreachable("the session was closed");
+        }
         let due_at = sender.due_at(now, is_keyed, self.deadline);
         if let Some(outcome) = sender.outcome() {
             return Some(outcome.clone());
@@ -214,6 +226,10 @@ impl Pending {
         }
         inquiry.news.clone()
     }
+}
+
+fn closed_behind_an_unknown_call() -> CallOutcome {
+    CallOutcome::NotSent("the session was closed while it waited behind an unknown call".into())
 }
 
 fn sender_is_lost() -> CallOutcome {

@@ -1,4 +1,4 @@
-//! The first stage of a close, in which the app is given the answers to its effects and calls, and a last
+//! The first stage of a close, in which the app is given the results of its effects, calls and jobs, and a last
 //! turn if it wants one. Inputs and timers have stopped.
 //!
 //! It ends when the app awaits nothing. It is cut short if the service is down or the app keeps making effects, since
@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::calls::expects_result;
 use crate::context::Context;
 use crate::member::Member;
-use crate::{Ledger, Note};
+use crate::{Ledger, Note, ProtocolVersion};
 
 /// For so long after the close began, or after the last answer to an effect from before it, the app is given any answer.
 /// Then only such an effect is waited for, and only while the service is working on it.
@@ -29,7 +29,8 @@ pub(super) enum Finish {
 #[derive(Clone, Copy)]
 pub(super) struct Activity {
     pub is_running: bool,
-    pub may_have_steps: bool,
+    /// `None` until it has run a batch.
+    pub has_steps: Option<bool>,
 }
 
 impl Finish {
@@ -41,10 +42,12 @@ impl Finish {
     /// Returns whether the session's turns are to stop now.
     pub fn poll(&mut self, ctx: &mut Context, member: &Member, app: Activity, notes: &mut Vec<Note>) -> bool {
         let Some(copy) = member.copy() else { return false };
+        let is_seven = member.version() >= ProtocolVersion::SEVEN;
+        let awaits_more = |it: &Ledger| it.app_awaits_more() || (is_seven && it.has_only_blocked_calls());
         match self {
             Self::Unasked => false,
             Self::Asked if app.is_running => false,
-            Self::Asked if !copy.newest_ledger().app_awaits_more() => true,
+            Self::Asked if !awaits_more(copy.newest_ledger()) && app.has_steps != Some(true) => true,
             Self::Asked => {
                 *self = Self::Logged;
                 notes.push(Note::Finishing);
@@ -53,13 +56,13 @@ impl Finish {
             Self::Logged => {
                 let committed = copy.released();
                 let Some(finishing) = committed.finishing else { return false };
-                let is_busy = app.is_running || app.may_have_steps || copy.unreleased_entries() > 0;
+                let is_busy = app.is_running || app.has_steps != Some(false) || copy.unreleased_entries() > 0;
                 let (now, next) = (ctx.now, committed.effects.settled().next());
                 let grace_ends = finishing.since + GRACE;
                 let untold_until = grace_ends + committed.closing_time.unwrap_or_default();
                 if committed.uptime < finishing.last_turn_until.map_or(untold_until, |it| it.max(grace_ends))
                 {
-                    !committed.app_awaits_more() && !is_busy
+                    !awaits_more(committed) && !is_busy
                 } else {
                     (next > finishing.last_effect || ctx.attempts().is_failing(now, next))
                         && !expects_result(ctx, committed, finishing.last_call)

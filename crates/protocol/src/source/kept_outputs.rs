@@ -2,7 +2,7 @@
 //!
 //! The time is in the log, so it outlasts the terminal that asked for it, and any host. A fault can only lengthen it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::context::Context;
@@ -18,11 +18,19 @@ pub(super) struct KeptOutputs {
     /// As in the whole log, committed or not.
     logged: BTreeMap<ClientId, Keeping>,
     step_began: Option<Time>,
+    /// Those for which this pipeline has made a [`Note::JoinedAtClose`].
+    joined: BTreeSet<ClientId>,
 }
 
 impl KeptOutputs {
     pub fn of(ledger: &Ledger) -> Self {
-        Self { logged: ledger.kept.clone(), step_began: None }
+        Self { logged: ledger.kept.clone(), step_began: None, joined: BTreeSet::new() }
+    }
+
+    /// The notes for clients of a restored session's original that have come for their outputs.
+    pub fn let_join(&mut self, committed: &Ledger, local_clients: &LocalClients, notes: &mut Vec<Note>) {
+        let awaited = local_clients.keys().copied().filter(|&it| committed.clients.awaits_with_outputs(it));
+        notes.extend(awaited.filter(|&it| self.joined.insert(it)).map(Note::JoinedAtClose));
     }
 
     /// The notes for recipients that have newly left.

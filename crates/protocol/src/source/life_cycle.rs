@@ -248,6 +248,15 @@ impl LifeCycle {
         }
     }
 
+    /// Both notes go in one entry, so no session that serves on is left awaiting a save.
+    pub fn close_for_save(&mut self) {
+        if self.closure == Closure::Open {
+            self.saving = Saving::Awaited;
+            self.notes.push(Note::Saving(self.saving));
+            self.close(Closure::Closing);
+        }
+    }
+
     pub fn close(&mut self, closure: Closure) {
         if closure > self.closure {
             self.closure = closure;
@@ -398,7 +407,11 @@ impl LifeCycle {
         committed: &Ledger,
         local_clients: &LocalClients,
         can_serve: bool,
+        may_join: bool,
     ) {
+        if may_join {
+            self.kept.let_join(committed, local_clients, &mut self.notes);
+        }
         self.kept.begin(committed, local_clients, &mut self.notes);
         self.kept.count_down(ctx, committed, can_serve, &mut self.notes);
     }

@@ -41,6 +41,15 @@ impl Source {
         Ok(())
     }
 
+    pub fn close_for_save(&mut self, now: Time, as_announced: bool) -> Result<(), String> {
+        if as_announced {
+            self.close_as_announced(now)?;
+        }
+        self.close(false);
+        self.closes_for_save = true;
+        Ok(())
+    }
+
     pub fn is_about_to_close(&self, now: Time) -> bool {
         self.closure == Closure::Closing || now < self.close_announced_until
     }

@@ -32,7 +32,7 @@ pub fn status(status: u16) -> RequestEnd {
     RequestEnd::Answered { answer, has_broken_off: false, retry_after: None }
 }
 
-fn refused() -> RequestEnd {
+pub fn refused() -> RequestEnd {
     RequestEnd::Unsent("the connection was refused".into())
 }
 
@@ -314,7 +314,9 @@ fn a_close_keeps_a_call_that_it_could_not_send() {
     stage.close(false);
     stage.await_state(|state| *state == State::Unsaved);
     stage.run(15_000);
-    assert!(matches!(stages(&mut stage)[..], [CallStage::Unknown { .. }, CallStage::NotSent(_)]));
+    assert!(matches!(stages(&mut stage)[..], [CallStage::Unknown { .. }]));
+    assert_eq!(crate::owed::kept_for(&mut stage).unsent_calls, [Seq(2)]);
+    assert_eq!(told(&mut stage), "1: unknown, 2: not sent");
     log_saving(&mut stage, Saving::Unwanted);
     stage.run_until("it is deleted", |stage| stage.is_deleted());
     assert_eq!(stage.requests.len(), 1);

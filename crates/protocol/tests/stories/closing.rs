@@ -565,6 +565,8 @@ fn a_client_whose_input_is_unfinished_is_not_told_closed() {
         stage.run(3000);
         stage.processes[waiting].cut_off = returns_after_the_deletion;
         stage.close(false);
+        assert_eq!(crate::owed::kept_for(&mut stage).inputs, Some(1));
+        log_saving(&mut stage, Saving::Unwanted);
         expect_deletion(&mut stage);
         stage.processes[waiting].cut_off = false;
         assert_eq!(stage.final_refusal(waiting).reason, Reason::Ended(Ending::Discarded));

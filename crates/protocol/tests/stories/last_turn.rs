@@ -8,14 +8,14 @@ use crate::finishing::{begin_close, log_saving};
 use crate::stage::{CLOSING_TIME, Stage, WITH_LAST_TURN};
 use crate::upgrades::upgrade;
 
-fn wanting_a_last_turn() -> Stage {
+pub fn wanting_a_last_turn() -> Stage {
     let mut stage = Stage::without_clients();
     stage.join(1);
     upgrade(&mut stage, 1, WITH_LAST_TURN);
     stage
 }
 
-fn last_turns(stage: &mut Stage) -> usize {
+pub fn last_turns(stage: &mut Stage) -> usize {
     stage.history().iter().filter(|(it, _)| *it == Event::Closing { within: CLOSING_TIME }).count()
 }
 

@@ -40,6 +40,7 @@ mod machine;
 mod new_disks;
 mod other_histories;
 mod outages;
+mod owed;
 mod owners;
 mod presence;
 mod recovery;

@@ -8,16 +8,17 @@ use serde_json::json;
 use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey, Survey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State, Wanted};
-use statite_protocol::{End, HostId, Index, Saving, SessionId, StationId};
+use statite_protocol::{End, HostId, Index, ProtocolVersion, Saving, SessionId, StationId};
 
 use super::condition::{waits_for, why_unsaved};
 use super::many::{self, Action, MANY, Targets};
 use super::outcome::{Context, Outcome};
+use super::owed::Debts;
 use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
 use super::save_set::place_of;
 use super::unlogged_save::UnloggedSave;
-use super::{doubtful_bases, forced_close, open_calls, untold};
+use super::{doubtful_bases, forced_close, open_calls, owed};
 use crate::output::list;
 
 /// How long a forced close waits for a source to log it, before it tells each host directly.
@@ -29,7 +30,7 @@ const MAY_STILL_CLOSE: &str = "Its source was asked to close it, so it may still
 #[command(
     after_help = "It stops taking inputs at once. It is closed when the outside service has answered every effect,
 the app has had those answers, and every connected client has its outputs. It is kept until it is saved if it has
-taken inputs since an earlier save, or if an effect has failed and the app could not be told.
+taken inputs since an earlier save, has unfinished inputs or jobs, or has a failure that the close has caused or hidden.
 Exits with 1 if it is not closed when the wait is over. It is safe to repeat.
 
 Examples:
@@ -53,7 +54,7 @@ pub struct Options {
     // It closes without another save. There is no gain to measure. It is off because it deletes acknowledged
     // inputs that the save lacks. Use it when that save will not be restored. See
     // journal/bugs/o2-documented-restore-loses-inputs.md.
-    /// Delete it although it has taken inputs since it was last saved, has a failed effect that its app was not told of, or has a base from beyond its logs that no save has kept
+    /// Delete it although it has taken inputs since it was last saved, has unfinished inputs or jobs, has an unsent call or a failure that its app was not told of, or has a base from beyond its logs that no save has kept
     #[arg(long, conflicts_with = MANY)]
     discard_unsaved: bool,
     // It ends a session that cannot close by itself. There is no gain to measure. It is off because it destroys
@@ -209,9 +210,10 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
         }
         _ => why_open(name, &session, closer.has_asked),
     };
-    let untold = session.status().untold.as_ref();
-    if let Some(untold) = untold.filter(|_| is_closed) {
-        text += &format!("\nIts turns had stopped, so {}", untold::describe(untold));
+    let owed = session.status().owed();
+    let debts = Debts::of(&owed);
+    if let Some(undone) = debts.undone().filter(|_| is_closed) {
+        text += &format!("\nIts turns had stopped, so {undone}");
     }
     text.extend(open_calls::lines(&session.status().calls).map(|line| format!("\nCall {line}")));
     if let Some((directory, is_saved)) = args.save.zip(is_saved) {
@@ -220,19 +222,14 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
             false => "\nIt has not been saved; run this command again".into(),
         };
     }
-    let unconfirmed = Vec::from_iter(session.status().unconfirmed_clients.iter().map(|client| client.0));
-    for client in &unconfirmed {
-        text += &format!(
-            "\nClient {client} left outputs unconfirmed, and may lack them. They are kept for up to 10 minutes, in case it returns"
-        );
-    }
+    text.extend(debts.clients.iter().map(|line| format!("\n{line}")));
     let state = if is_closed { "closed" } else { session.state_name() };
     let waiting = waits_for(&session).filter(|_| !is_closed);
-    let json = json!({
+    let mut json = json!({
         "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved, "silent_stations": silent,
-        "untold_answers": untold.map(untold::json), "calls": open_calls::json(&session.status().calls),
-        "unconfirmed_clients": unconfirmed,
+        "calls": open_calls::json(&session.status().calls),
     });
+    owed::add_to_json(&owed, &mut json);
     Ok(Outcome { json, text, is_success: is_closed && silent.is_empty() })
 }
 
@@ -280,10 +277,13 @@ fn stop_and_save(
         return Ok(Some(saved));
     }
     archive.check_directory().into_diagnostic()?;
-    if !operator.log_saving(session, Saving::Awaited, closer.wait) {
-        return Ok(None);
-    }
-    if !closer.close(operator, session) && session.state() != Some(&State::Unsaved) {
+    // A session that may yet serve on is only told that a save has begun, since it would have no last turn while it awaits one.
+    closer.is_for_save = session.status().crew.version >= ProtocolVersion::SEVEN && !has_stopped(session);
+    let saving = if closer.is_for_save { Saving::Through(Index(0)) } else { Saving::Awaited };
+    let has_stopped = operator.log_saving(session, saving, closer.wait)
+        && (closer.close(operator, session) || session.state() == Some(&State::Unsaved));
+    closer.is_for_save = false;
+    if !has_stopped {
         return Ok(None);
     }
     await_answers(operator, session, closer.wait);
@@ -333,6 +333,7 @@ fn why_open(name: &str, session: &SessionSurvey, has_asked: bool) -> String {
 /// Closes a session through its source.
 struct Closer {
     force: bool,
+    is_for_save: bool,
     accepts_doubtful_effects: bool,
     wait: Duration,
     /// Why the source was not asked, the last time that it could have been.
@@ -345,6 +346,7 @@ impl Closer {
     fn new(args: &Options, wait: Duration) -> Self {
         Self {
             force: args.force,
+            is_for_save: false,
             accepts_doubtful_effects: args.accept_doubtful_effects,
             wait,
             obstacle: None,
@@ -379,18 +381,22 @@ impl Closer {
     ) -> Result<(), CallError> {
         // It may have given up its state. It then calls nothing until it closes, and the owner may call the same effects.
         let is_stopped = |state: &State| matches!(state, State::Suspended { .. }) || state.is_unconfirmed();
+        let request = |as_announced| match session.id() {
+            session if self.is_for_save => Request::CloseForSave { session, as_announced },
+            session if as_announced => Request::CloseAsAnnounced(session),
+            session => Request::Close { session, force: self.force },
+        };
         match session.state() {
             None | Some(State::Diverged(_)) if !self.force => {}
             Some(state) if !self.force && is_stopped(state) && session.status().unanswered_effects > 0 => {
                 let Ok(survey) = operator.survey() else { return Ok(()) };
-                let asked = operator.close_stopped(source, session, &survey, self.accepts_doubtful_effects);
+                let asked = operator.close_stopped(source, session, &survey, self.accepts_doubtful_effects, request(true));
                 self.has_asked |= matches!(asked, Ok(()) | Err(CallError::Unlogged));
                 asked?;
             }
             _ => {
+                _ = operator.call(source, &Call::Node(request(false)));
                 self.has_asked = true;
-                _ = operator
-                    .call(source, &Call::Node(Request::Close { session: session.id(), force: self.force }))
             }
         }
         Ok(())

@@ -5,6 +5,7 @@ use statite_protocol::wire::{State, TAKEN_OVER};
 use statite_protocol::{ClientId, Dispute, StationId};
 
 use super::open_calls;
+use super::owed::Debts;
 use crate::output::{count, list, printable, span};
 
 /// `None` if it waits for nothing.
@@ -23,10 +24,11 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             list(hosts)
         ),
         Some(State::Unsaved) => format!("an operator, because {}", why_unsaved(session)),
-        Some(State::Finishing) => format!(
-            "the outside service to answer {}, and its app to be given the answers",
-            count(session.status().unanswered_effects, "effect")
-        ),
+        Some(State::Finishing) => {
+            let Debts { requests, work, .. } = Debts::of(&session.status().owed());
+            let open = [requests, work].concat();
+            format!("its app to be given its last results{}", if open.is_empty() { String::new() } else { format!(", with {}", list(open)) })
+        }
         Some(State::Suspended { position, event, why }) => {
             format!("an operator, because the app failed on {event}, in entry {position}: {}", printable(why))
         }
@@ -91,11 +93,11 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             "an operator, because too few of its disks are left to be sure of its log".into()
         }
         Some(State::Closing { clients, unconfirmed }) => {
-            let effects = session.status().unanswered_effects;
+            let requests = Debts::of(&session.status().owed()).requests;
             let owed = [
                 unconfirmed
                     .then(|| "its recovered log to be confirmed, or `session resume --accept-loss`".into()),
-                (effects > 0).then(|| format!("the outside service to answer {}", count(effects, "effect"))),
+                (!requests.is_empty()).then(|| format!("the outside service, with {}", requests.join(" and "))),
                 (!clients.is_empty()).then(|| format!("{} to take the last outputs", numbers(clients))),
             ];
             let owed: Vec<String> = owed.into_iter().flatten().collect();
@@ -206,8 +208,9 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
 }
 
 pub fn why_unsaved(session: &SessionSurvey) -> String {
-    let failure = session.status().untold.as_ref().filter(|it| it.has_failure());
-    failure.map_or("it has taken inputs or made effects that no save holds".into(), super::untold::describe)
+    let owed = session.status().owed();
+    let undone = Debts::of(&owed).undone().filter(|_| owed.needs_save());
+    undone.unwrap_or_else(|| "it has taken inputs, or made effects or calls, that no save holds".into())
 }
 
 /// One line for each party that has seen something which the recovered log does not hold.

@@ -9,10 +9,11 @@ use statite_protocol::wire::State;
 use super::condition::numbers;
 use super::doubtful_bases;
 use super::outcome::{Context, Outcome};
+use super::owed::Debts;
 use super::unlogged_save::UnloggedSave;
-use crate::output::{count, list, printable};
+use crate::output::{list, printable};
 
-const UNCOUNTED: &str = "any unanswered effects and untaken outputs, which no host can count now";
+const UNCOUNTED: &str = "any unanswered effects, open calls, unfinished work and untaken outputs, which no host can count now";
 
 /// `through_source` returns whether a source has logged the close.
 pub fn of_held(
@@ -93,13 +94,14 @@ fn report(outcome: &ForcedClose, name: &str, id: SessionId, discarded: &str, out
 }
 
 fn owed(session: &SessionSurvey) -> String {
-    let effects = count(session.status().unanswered_effects, "unanswered effect");
-    match session.state().filter(|_| session.source().is_some()) {
-        Some(State::Closing { clients, .. }) if clients.is_empty() => effects,
-        Some(State::Closing { clients, .. }) => {
-            format!("{effects} and the last outputs for {}", numbers(clients))
+    let outputs = match session.state().filter(|_| session.source().is_some()) {
+        None | Some(State::Diverged(_)) => return UNCOUNTED.into(),
+        Some(State::Closing { clients, .. }) if !clients.is_empty() => {
+            format!("the last outputs for {}", numbers(clients))
         }
-        None | Some(State::Diverged(_)) => UNCOUNTED.into(),
-        Some(_) => format!("{effects} and any outputs that clients have not taken"),
-    }
+        Some(_) => "any outputs that clients have not taken".into(),
+    };
+    let Debts { requests, work, missed, clients: _ } = Debts::of(&session.status().owed());
+    let discarded = [requests, work, vec![outputs]].concat().join(" and ");
+    [vec![discarded], missed].concat().join("; ")
 }

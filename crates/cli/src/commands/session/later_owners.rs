@@ -2,18 +2,17 @@
 
 use std::fmt;
 
-use serde::Serialize;
+use serde_json::{Value, json};
 use statite_admin::{Liveness, Operator, Survey};
-use statite_protocol::{Owner, SessionId};
+use statite_protocol::{Beyond, Owner, SessionId};
 
-/// Another session that has had the state since, and may have acknowledged inputs or made effects.
-#[derive(Serialize)]
+use super::shortfall::{MAY_REPEAT, describe, risk};
+
+/// Another session that has had the state since, and may have done something with it.
 pub struct LaterOwner {
-    id: String,
-    /// All that it has acknowledged, if that can be known.
-    inputs: Option<u64>,
-    /// The effects that its app has made, with those from before it was restored.
-    effects: Option<u64>,
+    id: SessionId,
+    /// See [`Progress::in_all`](statite_protocol::Progress::in_all). `None` if that cannot be known.
+    done: Option<Beyond>,
 }
 
 impl LaterOwner {
@@ -29,33 +28,30 @@ impl LaterOwner {
         let epoch = recorded.map_or(0, |it| it.epoch.saturating_sub((it.session != own).into()));
         let mut sessions = operator.callers(survey, lineage[0]).owners_after(epoch);
         sessions.retain(|it| ![own, new_owner].contains(it));
-        let describe = |session: SessionId| {
-            let (inputs, effects) = match operator.liveness(survey, session) {
-                Liveness::Stopped(progress) => progress.map(|it| (it.inputs, it.effects.0)).unzip(),
-                Liveness::Alive(_) | Liveness::Unknown => (None, None),
+        let find = |id: SessionId| {
+            let done = match operator.liveness(survey, id) {
+                Liveness::Stopped(progress) => progress.map(|it| it.in_all()),
+                Liveness::Alive(_) | Liveness::Unknown => None,
             };
-            ((inputs, effects) != (Some(0), Some(0))).then(|| Self {
-                id: session.to_string(),
-                inputs,
-                effects,
-            })
+            (!done.as_ref().is_some_and(Beyond::is_nothing)).then_some(Self { id, done })
         };
-        sessions.into_iter().filter_map(describe).collect()
+        sessions.into_iter().filter_map(find).collect()
+    }
+
+    pub fn json(&self) -> Value {
+        let unknown = json!({ "inputs": null, "effects": null, "calls": null });
+        let mut json = self.done.as_ref().map_or(unknown, |it| json!(it));
+        json["id"] = self.id.to_string().into();
+        json
     }
 }
 
 impl fmt::Display for LaterOwner {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Session {} has had this state since, and ", self.id)?;
-        match self.inputs {
-            Some(inputs) => write!(f, "has acknowledged {} in all", crate::output::count(inputs, "input"))?,
-            None => write!(f, "may have acknowledged inputs")?,
-        }
-        write!(f, ". This session lacks what it did")?;
-        f.write_str(if self.effects == Some(0) {
-            "."
-        } else {
-            ", and may repeat its effects under new keys."
-        })
+        let (done, risk) = match &self.done {
+            Some(done) => (format!("has {} in all", describe(done)), risk(done)),
+            None => ("may have acknowledged inputs, or made effects or calls".into(), format!(" {MAY_REPEAT}")),
+        };
+        write!(f, "Session {} has had this state since, and {done}. This session lacks what it did.{risk}", self.id)
     }
 }

@@ -12,6 +12,7 @@ mod later_owners;
 mod many;
 mod open_calls;
 pub mod outcome;
+mod owed;
 mod restore;
 mod resume;
 mod save;
@@ -19,7 +20,6 @@ mod save_set;
 mod shortfall;
 mod shown_loss;
 mod unlogged_save;
-mod untold;
 mod upgrade;
 
 use std::process::ExitCode;

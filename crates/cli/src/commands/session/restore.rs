@@ -14,8 +14,10 @@ use statite_membrane::Engine;
 use statite_protocol::wire::{Request, SessionStatus, State};
 use statite_protocol::{End, MemberId, Position, Progress, SessionId, Trusting};
 
-use super::close::unrecorded_close;
+use super::close::{has_stopped, unrecorded_close};
+use super::condition::waits_for;
 use super::create::{NameCheck, namesakes, site_in_force};
+use super::later_owners::LaterOwner;
 use super::save::{CHOOSE_A_STATE, UNCONFIRMED, left_out};
 use super::shortfall::Shortfall;
 use super::{disagreement, doubtful_bases};
@@ -169,6 +171,8 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let shortfall = Shortfall::find(operator, &survey, &search.lineage, &state, id);
     let rejected = operator.callers(&survey, search.lineage[0]).rejections(&awaited).len();
     let repeated = (state.effects_to_call().len() - rejected) as u64;
+    let restored = survey.get(id);
+    ensure!(!restored.as_ref().is_some_and(|it| has_stopped(it) || !it.is_open()), "{}", OwnerError::Closed(id));
     let mut text = match durable {
         true => format!("Restored {} as {id}, on {}\n", args.name, list(crew.map(|host| host.in_cell(cell)))),
         false => format!(
@@ -176,6 +180,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
             args.name
         ),
     };
+    text.extend(explain_suspension(&state, restored.as_ref()));
     shortfall.later_owners.iter().for_each(|owner| text += &format!("{owner}\n"));
     text += &explain(&state, &shortfall, repeated);
     let Shortfall { missing, later_owners } = shortfall;
@@ -185,7 +190,9 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "last_inputs": state.ledger.clients.last_inputs_in_state(),
         "unanswered_effects": repeated, "succeeded_effects": state.succeeded_effects(),
         "rejected_effects": rejected_effects(&state, repeated),
-        "after_the_save": missing.filter(|_| later_owners.is_empty()), "later_owners": later_owners,
+        "after_the_save": missing.filter(|_| later_owners.is_empty()), 
+        "later_owners": Vec::from_iter(later_owners.iter().map(LaterOwner::json)),
+        "state": restored.as_ref().map(SessionSurvey::state_name),
         "short_of": state.saved.short_of.map(|end| end.index),
         "stopped_by": state.stopped_by.as_ref().map(|it| json!({ "entry": it.position, "how": it.why })),
         "unknown_calls": state.ledger.calls.without_known_outcome(),
@@ -372,6 +379,20 @@ fn still_runs(session: &SessionSurvey) -> String {
         None => format!("Save it, and close it with `statite session close --force {id}` first"),
     };
     format!("{name} ({id}), is {state} and can still emit. {first}")
+}
+
+/// The turn that is tried again may not have run yet.
+fn explain_suspension(state: &SavedState, restored: Option<&SessionSurvey>) -> Option<String> {
+    match restored.filter(|it| matches!(it.state(), Some(State::Suspended { .. }))).and_then(waits_for) {
+        Some(waiting) => Some(format!("It is suspended, and waits for {waiting}\n")),
+        None => state.ledger.suspension.as_ref().map(|it| {
+            format!(
+                "The original was suspended, because its app failed on {}. If this one fails too, it is suspended in turn; \
+                 see `statite session show`.\n",
+                it.failure.event
+            )
+        }),
+    }
 }
 
 fn rejected_effects(state: &SavedState, repeated: u64) -> u64 {

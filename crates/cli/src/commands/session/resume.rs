@@ -16,9 +16,10 @@ use super::later_owners::LaterOwner;
 use super::many::{self, Action, MANY, Targets};
 use super::outcome::{Context, Outcome};
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
+use super::shortfall::{self, MAY_REPEAT};
 use super::shown_loss::ShownLoss;
 use crate::commands::cluster::revoke::await_logging;
-use crate::output::{count, list};
+use crate::output::list;
 
 /// A recovery that needs no operator is confirmed within this time.
 const CONFIRMING_TIME: Duration = Duration::from_secs(5);
@@ -149,15 +150,17 @@ fn resume(args: Options, operator: &mut Operator, out: &Context) -> Result<Outco
              The hosts that answer have old disks. Reach the other hosts, or stop them first"
         );
         risks = risks_of(operator, &session, &resume);
+        let cause = match session.status().crew.is_confirmed() && matches!(session.state(), Some(State::Unmarked { .. })) {
+            true => "has no station's record of how far it had got. If no host's disk was put back, run `statite cluster \
+                     add-stations --disks-are-current`",
+            false => "was recovered from disks",
+        };
         // Showing a loss counts as the operator's having seen it.
         ensure!(
             !args.is_one_of_many,
-            "nothing was changed, because it was recovered from disks. Resume it by itself"
+            "nothing was changed, because it {cause}. Resume it by itself"
         );
-        out.say(&format!(
-            "{name} was recovered from disks. Carrying on risks this:\n  {}",
-            risks.join("\n  ")
-        ));
+        out.say(&format!("{name} {cause}. Carrying on risks this:\n  {}", risks.join("\n  ")));
         needs = missing_flags(&session, &resume)?;
         let mark = highest.filter(|it| is_behind && it.generation != session.status().crew.reformed);
         loss = mark.map(|mark| ShownLoss::of(session.id(), mark, out.cluster_path));
@@ -300,13 +303,13 @@ fn since_the_save(operator: &mut Operator, survey: &Survey, session: &SessionSur
         session.status().restored_from.last().filter(|_| session.state() == Some(&State::Restoring))?;
     let in_all = match operator.liveness(survey, original) {
         Liveness::Stopped(Some(progress)) => {
-            format!(", which has acknowledged {} in all", count(progress.inputs, "input"))
+            format!(", which has {} in all", shortfall::describe(&progress.in_all()))
         }
         _ => String::new(),
     };
     Some(format!(
         "This is a save of session {original}{in_all}. It lacks any inputs that were acknowledged after that save, by \
-         that session or by another that was restored from it."
+         that session or by another that was restored from it. {MAY_REPEAT}"
     ))
 }
 

@@ -1,18 +1,17 @@
 //! What has been acknowledged since a save, and so is not in a session that is restored from it.
 
-use std::collections::BTreeMap;
-
-use serde::Serialize;
 use statite_admin::{Liveness, Operator, Survey};
 use statite_host::archive::SavedState;
-use statite_protocol::{ClientId, Progress, Seq, SessionId};
+use statite_protocol::{Beyond, Progress, SessionId};
 
 use super::later_owners::LaterOwner;
 use crate::output::count;
 
+pub const MAY_REPEAT: &str = "Its app may make such effects or calls again, under new keys.";
+
 pub struct Shortfall {
     /// `None` if it cannot be known.
-    pub missing: Option<Missing>,
+    pub missing: Option<Beyond>,
     pub later_owners: Vec<LaterOwner>,
 }
 
@@ -33,56 +32,36 @@ impl Shortfall {
         let is_committed = state.saved.confirmed || state.saved.committed >= state.saved.through.index;
         let saved = Progress::of(&state.ledger);
         Self {
-            missing: reached.filter(|_| is_committed).map(|reached| Missing::between(&saved, &reached)),
+            missing: reached.filter(|_| is_committed).map(|reached| reached.beyond(&saved)),
             later_owners: LaterOwner::all(operator, survey, lineage, state.ledger.ownership.recorded, copy),
         }
     }
 
     /// A line for each session that may have done more than the save has.
     pub fn warnings(&self) -> Vec<String> {
-        let is_whole = matches!(self.missing, Some(Missing { inputs: 0, effects: 0, .. }));
-        self.later_owners
-            .iter()
-            .map(LaterOwner::to_string)
-            .chain((!is_whole).then(|| self.of_original()))
-            .collect()
+        let original = (!self.missing.as_ref().is_some_and(Beyond::is_nothing)).then(|| self.of_original());
+        self.later_owners.iter().map(LaterOwner::to_string).chain(original).collect()
     }
 
     pub fn of_original(&self) -> String {
         match &self.missing {
-            None => "What the original acknowledged after the save cannot be known.".into(),
-            Some(Missing { inputs: 0, effects: 0, .. }) => {
-                "The original acknowledged nothing after the save.".into()
+            None => format!("What the original acknowledged after the save cannot be known. {MAY_REPEAT}"),
+            Some(missing) if missing.is_nothing() => {
+                "The original acknowledged nothing after the save, and made no effect or call.".into()
             }
-            Some(Missing { inputs, effects, .. }) => format!(
-                "After the save, the original acknowledged {} and made {}. This session lacks them.",
-                count(*inputs, "input"),
-                count(*effects, "effect")
-            ),
+            Some(missing) => {
+                format!("After the save, the original {}. This session lacks them.{}", describe(missing), risk(missing))
+            }
         }
     }
 }
 
-/// What the original committed after it was saved.
-#[derive(Serialize)]
-pub struct Missing {
-    inputs: u64,
-    effects: u64,
-    /// Each client's first and last such input, where the original still tells clients apart.
-    pub clients: BTreeMap<ClientId, (Seq, Seq)>,
+pub fn describe(Beyond { inputs, effects, calls, clients: _ }: &Beyond) -> String {
+    let calls = calls.map_or("an unknown number of calls".into(), |calls| count(calls, "call"));
+    format!("acknowledged {}, and made {} and {calls}", count(*inputs, "input"), count(*effects, "effect"))
 }
 
-impl Missing {
-    fn between(saved: &Progress, reached: &Progress) -> Self {
-        let saved_inputs: BTreeMap<_, _> = saved.clients.iter().copied().collect();
-        let range = |&(client, last): &(ClientId, Seq)| {
-            let first = saved_inputs.get(&client).copied().unwrap_or_default().next();
-            (first <= last).then_some((client, (first, last)))
-        };
-        Self {
-            inputs: reached.inputs.saturating_sub(saved.inputs),
-            effects: reached.effects.beyond(saved.effects),
-            clients: reached.clients.iter().filter_map(range).collect(),
-        }
-    }
+/// A sentence to append, if a service may have had anything that the app has forgotten.
+pub fn risk(Beyond { inputs: _, effects, calls, clients: _ }: &Beyond) -> String {
+    if (*effects, *calls) == (0, Some(0)) { String::new() } else { format!(" {MAY_REPEAT}") }
 }
