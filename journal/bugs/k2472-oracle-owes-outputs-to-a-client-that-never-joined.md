@@ -1,12 +1,18 @@
-Open. **K2472: the simulator reports a close as discarding outputs, when their client first called during a suspension.** It is the one report against safety in 20,000 fresh seeds of `21bd1398`.
+Fixed. **K2472: a close discards the outputs of a connected client that first called during a suspension.**
 
-## What happens
-A restored session expects a client of its original, and holds 35 outputs for it. The session is suspended at 2.15 s. The client first says hello at 2.53, and is refused as `suspended`. An operator closes the session at 2.80, and the client is told `discarded`.
+The simulator found it, once in 20,000 seeds of `21bd1398`. Two readers took it for a gap in the oracle. A model then showed it on real processes: a restored session held 35 outputs for a client of its original, that client was connected, and the close exited with 0 and named nobody.
 
 ## Cause
-Joining takes a turn, so neither a suspended nor a closing session takes a new client. The oracle's `is_too_late_for` knows only of the second, and allows 200 ms. Two readers took it for a gap in the oracle, of K1892's kind. No input of that client was acknowledged, and what it was told is true.
+Joining takes a turn, and neither a suspended nor a closing session runs one. Outputs were sent only to clients that had joined.
 
-The oracle has not been widened, because there is a question for the product too: the close neither keeps those outputs nor names that client to the operator. It does both only for clients that it has served.
+## Fix
+Once turns have stopped, the source logs `Note::JoinedAtClose` for such a client. That opens its account without the app, and it collects its outputs like any other. A save of that log still has the inputs that the client sent to the original.
+A client that does not come is named as absent.
+
+Keeping the session as `unsaved` would not have helped: a restored session does not send the original's outputs again.
+
+## Cost
+A note of version 7. A session below that goes on as before.
 
 ## Test
-`statite sim --seed 54000012980` shows it. CI has no test of it.
+`audit/cases/closing/close_drops_outputs_for_an_awaited_client.py`.
