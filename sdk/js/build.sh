@@ -42,6 +42,7 @@ compile() {
         $quickjs/quickjs.c >target/quickjs.c
     od -An -v -td1 "$sdk/prelude.js" | sed 's/[0-9][0-9]*/&,/g' >target/prelude.inc
     sh "$sdk/../c/build.sh" "$1" "$sdk/runtime.c" $grants -Itarget -I$quickjs -DNDEBUG -D_GNU_SOURCE \
+        -Wl,--export=declines_statite_closing \
         -D_WASI_EMULATED_SIGNAL "$sdk/jobs.c" $quickjs/dtoa.c $quickjs/libregexp.c $quickjs/libunicode.c
 }
 

@@ -241,6 +241,7 @@
     app = import("main.js").then((main) => {
       required(main, "input");
       host.hold_inputs(0);
+      if (!("closing" in main)) host.decline_closing();
       untold = undefined;
       return (loaded = main);
     });

@@ -282,6 +282,10 @@ HOST_CALL(export_data) {
     return JS_NewInt32(js, statite_export_data(data.at, data.len));
 }
 
+/* Hosts read it if a close finds the app unable to run. build.sh exports its address. */
+char declines_statite_closing;
+HOST_CALL(decline_closing) { return declines_statite_closing = 1, JS_UNDEFINED; }
+
 HOST_CALL(hold_inputs) { return statite_hold_inputs(number(argv[0])), JS_UNDEFINED; }
 
 HOST_CALL(input_continues) { return JS_NewInt32(js, statite_input_continues(number(argv[0]), number(argv[1]))); }
@@ -379,6 +383,7 @@ HOST_CALL(job_return) {
 static const JSCFunctionListEntry host_calls[] = {
     ENTRY(encode), ENTRY(decode), ENTRY(asset_read), ENTRY(send), ENTRY(broadcast),
     ENTRY(clock), ENTRY(wall_clock), ENTRY(random), ENTRY(export_data), ENTRY(hold_inputs),
+    ENTRY(decline_closing),
     ENTRY(input_continues), ENTRY(input_ended), ENTRY(is_rejected), ENTRY(is_fulfilled),
     ENTRY(send_transient), ENTRY(broadcast_transient),
 #ifdef GRANTS_workers

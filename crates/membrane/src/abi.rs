@@ -39,6 +39,9 @@ pub(crate) const COLLECT: Function = function("statite_collect", &[], &[], None)
 pub(crate) const JOB_DONE: Function = function("statite_job_done", &[I64, I32, I32], &[], None);
 pub(crate) const CALL_DONE: Function = function("statite_call_done", &[I64, I32, I32], &[], None);
 pub(crate) const CLOSING: Function = function("statite_closing", &[I64], &[], None);
+/// A global with the address of a byte, which the app sets if its `statite_closing` would do nothing. Hosts that do not know
+/// it would refuse a name that began like a handler's.
+pub(crate) const DECLINES_CLOSING: &str = "declines_statite_closing";
 /// These two are called in a worker, and never in the session's own instance.
 pub(crate) const WORKER_START: Function = function("statite_worker_start", &[I32], &[], None);
 pub(crate) const JOB_RUN: Function = function("statite_job_run", &[I32, I32], &[], None);

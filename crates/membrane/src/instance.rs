@@ -37,6 +37,8 @@ pub(crate) struct Instance {
     job_done: Handler<(u64, u32, u32)>,
     call_done: Handler<(u64, i32, u32)>,
     closing: Handler<u64>,
+    /// See [`abi::DECLINES_CLOSING`].
+    pub declines_closing_at: Option<u32>,
     worker_start: Handler<u32>,
     job_run: Handler<(u32, u32)>,
     main: Handler<()>,
@@ -79,6 +81,8 @@ impl Instance {
             job_done: handler(store, instance, abi::JOB_DONE.name)?,
             call_done: handler(store, instance, abi::CALL_DONE.name)?,
             closing: handler(store, instance, abi::CLOSING.name)?,
+            declines_closing_at: (instance.get_global(&mut *store, abi::DECLINES_CLOSING))
+                .and_then(|it| Some(it.get(&mut *store).i32()? as u32)),
             worker_start: handler(store, instance, abi::WORKER_START.name)?,
             job_run: handler(store, instance, abi::JOB_RUN.name)?,
             main: handler(store, instance, abi::MAIN.name)?,

@@ -66,6 +66,21 @@ fn an_app_that_could_not_hear_of_an_unknown_call_is_rejected() {
     assert!(rejection.to_string().contains("statite_call_done"), "{rejection}");
 }
 
+/// T2651.
+#[test]
+fn an_app_can_decline_its_last_turn_in_any_turn() {
+    for (address, declines) in [(300, true), (301, false), (-1, false)] {
+        let handlers = format!(
+            r#"{CALL_DONE} (global (export "declines_statite_closing") i32 (i32.const {address}))
+            (func (export "statite_joined") (param i32) (i32.store8 (i32.const 300) (i32.const 1)))"#
+        );
+        let mut wasm = started(&calling("s", &handlers), Engine::Winch);
+        let before = wasm.declines_last_turn();
+        record(&mut wasm, &Event::Joined { client: statite_protocol::ClientId(9) }).unwrap();
+        assert_eq!((before, wasm.declines_last_turn()), (false, declines));
+    }
+}
+
 #[test]
 fn only_an_app_with_the_handler_has_a_last_turn() {
     assert_eq!(started(&calling("s", CALL_DONE), Engine::Winch).closing_time(), None);

@@ -15,7 +15,7 @@ use crate::ledger::EVERY_RECOVERY;
 use crate::member::{Consensus, LocalClients, Member};
 use crate::wire::{CLOSED_SINCE, DISPUTED, NO_MORE_TURNS, NOT_OWNER, Resume};
 use crate::{
-    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Position, Saving,
+    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Position, ProtocolVersion, Saving,
     Seq, SessionId, Tenure, Time,
 };
 
@@ -238,11 +238,14 @@ impl LifeCycle {
         if asked == Closure::Closed || !self.is_finishing() {
             return self.close(asked);
         }
+        let owes_last_turn = || member.copy().is_some_and(|it| it.newest_ledger().owes_last_turn());
         // A power cut must not cost the app its answers, or its last turn.
         let is_recovering = self.confirmation.as_ref().is_some_and(|it| !it.is_disputed())
-            && (self.finish == Finish::Logged
-                || member.copy().is_some_and(|it| it.newest_ledger().owes_last_turn()));
+            && (self.finish == Finish::Logged || owes_last_turn());
         let can_run = (self.is_open_for_turns() || is_recovering) && !member.is_paused;
+        if !can_run && member.version() >= ProtocolVersion::SEVEN && owes_last_turn() {
+            self.notes.push(Note::NoLastTurn);
+        }
         if !can_run || self.saving == Saving::Awaited || self.finish.poll(ctx, member, app, &mut self.notes) {
             self.close(Closure::Closing);
         }
