@@ -23,12 +23,13 @@ run_quick() {
   printf 'Steps: %s\nPackages: %s\nCases: %s\n' "${wanted[*]}" "${TOUCHED_PACKAGES:-none}" "${TOUCHED_CASES:-none}"
   wanted+=(languages tools)
   if is_wanted quick_test || is_wanted quick_cases || is_wanted browser; then wanted+=(build); fi
+  if is_wanted quick_cases; then wanted+=(released); fi
   claim_cores $QUICK_CORES
 
   step languages
   steps_if_wanted build &
   local others=($!)
-  steps_if_wanted clippy &
+  steps_if_wanted clippy released &
   others+=($!)
   steps_if_wanted tools fmt tables planted lint deny alerts audit
   wait "${others[@]}"

@@ -92,6 +92,7 @@ pub fn spec() -> SessionSpec {
         founders,
         ancestors: Vec::new(),
         kept_id: None,
+        first_version: statite_protocol::ProtocolVersion::SEVEN,
     }
 }
 

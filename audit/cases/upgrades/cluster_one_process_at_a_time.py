@@ -1,7 +1,7 @@
-"""A cluster under load goes from protocol version 6 to 7 and back, one process at a time, and is then raised for good.
+"""A cluster under load goes from one version of the protocol to the next and back, one process at a time, and is then raised for good.
 
-Version 7 changes a message and a stored record, and only a binary that `cargo test` has built has it. That binary plays build 7
-if `STATITE_TEST_BUILD` is 7, and otherwise fails to decode what is new. `STATITE_6` names another binary for build 6.
+Build 6 is the last release, which `.ci/run released` compiles, and build 7 is this one. Version 8 changes a message and a stored
+record, and only a binary that `cargo test` has built has it. That binary plays build 8 if `STATITE_TEST_BUILD` is 8.
 """
 
 import itertools
@@ -11,16 +11,22 @@ import signal
 import subprocess
 
 from harness import Cluster, apps, case, demand, machine, need, say, wait, wait_for
+from harness.builds import PROJECT
 
-BUILD_7 = {"STATITE_TEST_BUILD": "7"}
+BUILD_8 = {"STATITE_TEST_BUILD": "8"}
+RELEASED = os.environ.get("STATITE_RELEASED") or str(PROJECT / "target/released/statite")
+SPOKEN = {6: "6", 7: "6 to 7", 8: "6 to 8"}
 
 
 class Upgrade:
-    """Two sessions, each with a busy client at both stations and at a terminal. The terminal stays at build 6."""
+    """Two sessions, each with a busy client at both stations and at a terminal. The terminal stays at the old build."""
 
-    def __init__(self) -> None:
-        self.binaries = {6: os.environ.get("STATITE_6") or machine.statite(), 7: machine.statite()}
-        need("6 to 7" in self.operate(7, "--version").stdout, "this binary lacks version 7; use one that `cargo test` has built")
+    def __init__(self, old: int = 7) -> None:
+        self.old, self.new = old, old + 1
+        self.binaries = {6: RELEASED, 7: machine.statite(), 8: machine.statite()}
+        need(os.path.exists(self.binaries[old]), f"there is no {self.binaries[old]}; run `.ci/run released`")
+        need(SPOKEN[self.new] in self.operate(self.new, "--version").stdout, "use a binary that `cargo test` has built")
+        os.environ["STATITE"] = self.binaries[old]
         self.cluster = cluster = Cluster(5)
         self.stations = cluster.stations.names
         self.processes = [*cluster.hosts, *self.stations]
@@ -31,26 +37,27 @@ class Upgrade:
             self.clients[name] = [cluster.client(name, number, terminal=place) for number, place in places]
             for client in self.clients[name]:
                 client.stream(20, apps.note(name))
+        os.environ["STATITE"] = self.binaries[self.new]
         self.settle()
 
     def operate(self, build: int, *words: object) -> subprocess.CompletedProcess[str]:
-        environment = os.environ | (BUILD_7 if build == 7 else {})
+        environment = os.environ | (BUILD_8 if build == 8 else {})
         command = [self.binaries[build], *map(str, words)]
         return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
-    def command(self, *words: object, build: int = 7) -> tuple[int, str]:
-        done = self.operate(build, *words, "--cluster", self.cluster.file)
+    def command(self, *words: object, build: int | None = None) -> tuple[int, str]:
+        done = self.operate(build or self.new, *words, "--cluster", self.cluster.file)
         return done.returncode, " ".join((done.stdout + done.stderr).replace("│", "").split())
 
     def status(self) -> dict:
-        return json.loads(self.operate(7, "status", "--json", "--cluster", self.cluster.file).stdout or "{}")
+        return json.loads(self.operate(self.new, "status", "--json", "--cluster", self.cluster.file).stdout or "{}")
 
     def settle(self) -> None:
         """What an operator waits for before the next process."""
 
         def is_whole() -> bool:
             status = self.status()
-            shown = [self.operate(7, "session", "show", name, "--json", "--cluster", self.cluster.file) for name in self.clients]
+            shown = [self.operate(self.new, "session", "show", name, "--json", "--cluster", self.cluster.file) for name in self.clients]
             crews = [json.loads(each.stdout or "{}").get("holders", []) for each in shown]
             based = [[each for each in crew if each["role"] != "recovered" and each["base"] is not None] for crew in crews]
             return all(len(each) >= 3 for each in based) and [row["state"] for row in status.get("stations", [])] == ["up", "up"]
@@ -65,13 +72,13 @@ class Upgrade:
         process.wait()
 
     def start(self, name: int | str, build: int, may_refuse: bool = False) -> None:
-        self.cluster.environment = self.cluster.stations.environment = BUILD_7 if build == 7 else {}
+        self.cluster.environment = self.cluster.stations.environment = BUILD_8 if build == 8 else {}
         os.environ["STATITE"] = self.binaries[build]
         if name in self.stations:
             self.cluster.stations.start(name)
         else:
             self.cluster.start(name, may_refuse=may_refuse)
-        os.environ["STATITE"] = self.binaries[7]
+        os.environ["STATITE"] = self.binaries[self.new]
 
     def roll(self, build: int, names: list[int | str]) -> None:
         for name in names:
@@ -84,11 +91,11 @@ class Upgrade:
         source = self.clients["first"][0].source
         self.cluster.kill(source)
         demand(self.clients["first"][0].is_served(10), "the session is not served after its source was killed")
-        self.start(source, build_of.get(source, 6))
+        self.start(source, build_of.get(source, self.old))
         self.settle()
 
     def raise_version(self, *flags: str) -> None:
-        status, text = self.command("cluster", "raise", 7, *flags)
+        status, text = self.command("cluster", "raise", self.new, *flags)
         demand(status == 0, f"the version was not raised: {text}")
         demand(wait(lambda: self.status().get("at_earlier_protocol") == [], 15, 0.2), f"sessions stay behind: {self.status()}")
 
@@ -108,56 +115,74 @@ class Upgrade:
             demand(malformed == 0, f"host {host} could not read {malformed} messages")
 
 
-@case("upgrades", seconds=60, cores=1)
-def there_and_back_and_then_for_good() -> None:
-    upgrade = Upgrade()
+def go_there_and_back(old: int) -> None:
+    upgrade, new = Upgrade(old), old + 1
     first, rest = [0, "farm/1", 2], [1, 3, "farm/2", 4]
-    upgrade.roll(7, first)
-    upgrade.kill_source({0: 7, 2: 7})
-    status, text = upgrade.command("cluster", "raise", 7)
+    upgrade.roll(new, first)
+    upgrade.kill_source({0: new, 2: new})
+    status, text = upgrade.command("cluster", "raise", new)
     demand(status != 0 and "station farm/2, which runs" in text, f"an outdated station does not stop the raise: {text}")
     rows = upgrade.status()
     spoken = [row["protocol"] for row in rows["hosts"] + rows["stations"]]
-    demand(spoken == ["6 to 7", "6", "6 to 7", "6", "6", "6 to 7", "6"], f"status has these versions: {spoken}")
+    demand(spoken == [SPOKEN[each] for each in (new, old, new, old, old, new, old)], f"status has these versions: {spoken}")
 
-    upgrade.roll(7, rest)
-    upgrade.roll(6, upgrade.processes)
-    upgrade.roll(7, upgrade.processes)
+    upgrade.roll(new, rest)
+    upgrade.roll(old, upgrade.processes)
+    upgrade.roll(new, upgrade.processes)
     upgrade.raise_version()
-    upgrade.kill_source(dict.fromkeys(upgrade.cluster.hosts, 7))
+    upgrade.kill_source(dict.fromkeys(upgrade.cluster.hosts, new))
 
-    # Every disk has records of version 7 by now, and each crew must be rebuilt from those.
+    # Every disk has records of the new version by now, and each crew must be rebuilt from those.
     member = upgrade.clients["first"][0].source
     upgrade.stop(member)
-    upgrade.start(member, 6, may_refuse=True)
+    upgrade.start(member, old, may_refuse=True)
     told = upgrade.cluster.log(member)[-600:]
-    demand(not upgrade.cluster.is_running(member) and "raised to protocol" in told, f"build 6 is not told why: {told}")
-    upgrade.start(member, 7)
+    demand(not upgrade.cluster.is_running(member) and "raised to protocol" in told, f"build {old} is not told why: {told}")
+    upgrade.start(member, new)
     upgrade.settle()
     upgrade.demand_nothing_lost()
 
 
-@case("upgrades", seconds=30, cores=1)
-def a_host_that_was_silent() -> None:
-    upgrade = Upgrade()
+def leave_a_host_behind(old: int) -> None:
+    upgrade, new = Upgrade(old), old + 1
     cluster, absent = upgrade.cluster, upgrade.clients["first"][0].source
-    upgrade.roll(7, [name for name in upgrade.processes if name != absent])
+    upgrade.roll(new, [name for name in upgrade.processes if name != absent])
     cluster.operate("session", "move", "first", "--to", absent)
     cluster.kill(absent)
-    status, text = upgrade.command("cluster", "raise", 7)
+    status, text = upgrade.command("cluster", "raise", new)
     demand(status != 0 and "--without-silent" in text and f"{absent}." in text, f"the silent host is not named: {text}")
     upgrade.raise_version("--without-silent")
 
-    upgrade.start(absent, 6)
-    is_told = lambda: "the cluster has been raised to protocol version 7" in cluster.log(absent)
+    upgrade.start(absent, old)
+    is_told = lambda: f"the cluster has been raised to protocol version {new}" in cluster.log(absent)
     demand(wait(is_told, 10), f"the outdated host is not told why: {cluster.log(absent)[-600:]}")
     demand(upgrade.status()["hosts"][absent]["state"] == "outdated", f"status has {upgrade.status()['hosts'][absent]}")
-    status, text = upgrade.command("session", "list", build=6)
-    demand(status != 0 and "raised to protocol version 7" in text, f"an outdated command is not told why: {text}")
+    status, text = upgrade.command("session", "list", build=old)
+    demand(status != 0 and f"raised to protocol version {new}" in text, f"an outdated command is not told why: {text}")
 
     cluster.kill(absent)
-    upgrade.start(absent, 7)
+    upgrade.start(absent, new)
     upgrade.settle()
     status, text = upgrade.command("session", "move", "first", "--to", absent)
     demand(status == 0, f"the upgraded host does not join: {text}")
     upgrade.demand_nothing_lost()
+
+
+@case("upgrades", seconds=60, cores=1)
+def there_and_back_and_then_for_good() -> None:
+    go_there_and_back(7)
+
+
+@case("upgrades", seconds=30, cores=1)
+def a_host_that_was_silent() -> None:
+    leave_a_host_behind(7)
+
+
+@case("upgrades", seconds=60, cores=1)
+def there_and_back_from_the_last_release() -> None:
+    go_there_and_back(6)
+
+
+@case("upgrades", seconds=30, cores=1)
+def a_silent_host_of_the_last_release() -> None:
+    leave_a_host_behind(6)

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus, State};
 use statite_protocol::{
-    HostId, Index, MemberId, Needs, Position, RequestDigest, SessionSpec, SiteId, SiteName, SpeedReport,
+    HostId, Index, MemberId, Needs, Position, ProtocolVersion, RequestDigest, SessionSpec, SiteId, SiteName,
+    SpeedReport,
 };
 use statite_sky::{BusyShares, CellId};
 
@@ -63,9 +64,18 @@ impl NewSession {
         }
     }
 
-    fn spec(&self, site: SiteName, founders: [MemberId; 3]) -> SessionSpec {
+    fn spec(&self, site: SiteName, founders: [MemberId; 3], first_version: ProtocolVersion) -> SessionSpec {
         let (name, args, bundle) = (self.name.clone(), self.args.clone(), blake3::hash(&self.bundle).into());
-        SessionSpec { name, site, bundle, args, founders, ancestors: Vec::new(), kept_id: None }
+        SessionSpec {
+            name,
+            site,
+            bundle,
+            args,
+            founders,
+            ancestors: Vec::new(),
+            kept_id: None,
+            first_version,
+        }
     }
 }
 
@@ -145,7 +155,9 @@ impl Operator {
             let crew = self.capable_crew(new, &[&avoid[..], &silent].concat(), &mut busy);
             let Some(hosts) = crew.or_else(|| self.capable_crew(new, &avoid, &mut busy)) else { break };
             let mut made = Vec::new();
-            let reserved = self.reserve(new, hosts, &mut made).map(|founders| new.spec(site, founders));
+            let version = self.cluster().file.protocol;
+            let reserved =
+                self.reserve(new, hosts, &mut made).map(|founders| new.spec(site, founders, version));
             match reserved.and_then(|mut spec| prepare(self, &mut spec).map(|()| spec)) {
                 Ok(spec) => return Ok(spec),
                 Err((host, failure)) => {

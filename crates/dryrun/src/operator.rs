@@ -111,6 +111,7 @@ impl World<'_> {
                         founders: [first, second, third],
                         ancestors: Vec::new(),
                         kept_id: None,
+                        first_version: statite_protocol::ProtocolVersion::SEVEN,
                     });
                 }
                 answers => {

@@ -30,16 +30,24 @@ fn samples(prefix: &[u8]) -> impl Iterator<Item = Vec<u8>> {
 fn spec() -> Vec<u8> {
     let founders: [MemberId; 3] = postcard::from_bytes(&[0, 1, 2]).unwrap();
     let (name, site, args) = ("test".into(), "farm".parse().unwrap(), Bytes::new());
-    let spec =
-        SessionSpec { name, site, bundle: [0; 32], args, founders, ancestors: Vec::new(), kept_id: None };
-    postcard::to_stdvec(&spec).unwrap()
+    let spec = SessionSpec {
+        name,
+        site,
+        bundle: [0; 32],
+        args,
+        founders,
+        ancestors: Vec::new(),
+        kept_id: None,
+        first_version: <_>::default(),
+    };
+    wire::encode(&spec)[1..].into()
 }
 
-/// Hashes how far the type reads into `bytes`. That depends on every field and variant within it, and on no name.
+/// Hashes how far the type reads into `bytes` of version 6. That depends on every field and variant within it, and on no name.
 /// Returns whether it read a whole value.
 fn note_reach<T: DeserializeOwned>(bytes: &[u8], fingerprint: &mut blake3::Hasher) -> bool {
     let mut reader = postcard::Deserializer::from_bytes(bytes);
-    let is_whole = T::deserialize(&mut reader).is_ok();
+    let is_whole = wire::since7::as_version(6, || T::deserialize(&mut reader).is_ok());
     let read = bytes.len() - reader.finalize().expect("a slice has a rest").len();
     fingerprint.update(&(2 * read as u64 + u64::from(is_whole)).to_le_bytes());
     is_whole
@@ -80,7 +88,7 @@ fn stored_types_change_only_with_the_version() {
     let changed =
         Vec::from_iter(shapes.iter().filter(|(_, now, known)| now != known).map(|it| (it.0, &it.1)));
     assert!(
-        changed.is_empty() && wire::VERSION == 6,
+        changed.is_empty() && wire::OLDEST_WRITTEN == 6,
         "these types have other bytes now: {changed:?}. If a release has written the present version, raise it as \
          docs/formats.md says. Either way, keep this crate's tests passing, update that document, and put those values here"
     );

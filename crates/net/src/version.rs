@@ -25,7 +25,7 @@ pub struct Versions {
 
 impl Versions {
     /// What this release speaks. One that changes any message raises `newest`, and goes on speaking the version before.
-    pub const SPOKEN: Self = Self { oldest: 6, newest: 6 };
+    pub const SPOKEN: Self = Self { oldest: 6, newest: 7 };
 
     pub(crate) const NONE: Self = Self { oldest: 1, newest: 0 };
 

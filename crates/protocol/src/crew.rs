@@ -23,6 +23,9 @@ pub struct SessionSpec {
     pub ancestors: Vec<Ancestor>,
     /// The session's id, if a migration has changed the bytes that it was made from.
     pub kept_id: Option<SessionId>,
+    /// The cluster's version when the session was created, which is its first crew's.
+    #[serde(default, with = "wire::since7")]
+    pub first_version: ProtocolVersion,
 }
 
 /// A session whose state another has taken over.
@@ -39,7 +42,7 @@ impl SessionSpec {
     /// The identity covers the founders, so a creation that is retried with others makes another
     /// session, never a second crew for this one.
     pub fn id(&self) -> SessionId {
-        let Self { name, site, bundle, args, founders, ancestors, kept_id } = self;
+        let Self { name, site, bundle, args, founders, ancestors, kept_id, first_version: _ } = self;
         kept_id.unwrap_or_else(|| {
             SessionId::hash_of(&wire::encode_for_hash(&(name, site, bundle, args, founders, ancestors)))
         })
@@ -95,7 +98,7 @@ impl Crew {
             loss_accepted: Term(0),
             stopped_at: SkyTime::ZERO,
             earlier_loss_accepted: Term(0),
-            version: ProtocolVersion::FIRST,
+            version: spec.first_version,
         }
     }
 

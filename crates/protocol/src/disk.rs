@@ -78,7 +78,7 @@ impl Stored {
         let unreadable = |problem: wire::Malformed| format!("that this build cannot read ({problem})");
         let (Self::Retired { tombstone: record, .. } | Self::Member { metadata: record, .. }) = self;
         match self {
-            _ if record.first().is_some_and(|&version| version < wire::VERSION) => {
+            _ if record.first().is_some_and(|&version| version < wire::OLDEST_WRITTEN) => {
                 Err("that this build cannot convert from its earlier version".into())
             }
             Self::Retired { tombstone, .. } => {

@@ -44,6 +44,7 @@ pub fn spec() -> SessionSpec {
         founders: [0, 1, 2].map(member),
         ancestors: Vec::new(),
         kept_id: None,
+        first_version: crate::ProtocolVersion::SEVEN,
     }
 }
 

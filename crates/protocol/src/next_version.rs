@@ -1,6 +1,6 @@
-//! A made-up version 7, which only tests build. It changes one message and one stored record, as a real version would.
+//! A made-up version 8, which only tests build. It changes one message and one stored record, as a real version would.
 //!
-//! One binary plays both builds. As build 6, it fails to decode what is new, as a real one would.
+//! One binary plays both builds. As build 7, it fails to decode what is new, as a real one would.
 
 use std::cell::Cell;
 use std::sync::LazyLock;
@@ -11,11 +11,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::wire::MemberMessage;
 use crate::{ClientId, Crew, Note, ProtocolVersion, Seq};
 
-pub const SEVEN: ProtocolVersion = ProtocolVersion(7);
+pub const EIGHT: ProtocolVersion = ProtocolVersion(8);
 
 static OF_PROCESS: LazyLock<ProtocolVersion> = LazyLock::new(|| {
-    let is_next = std::env::var_os("STATITE_TEST_BUILD").is_some_and(|it| it == "7");
-    if is_next { SEVEN } else { ProtocolVersion::FIRST }
+    let is_next = std::env::var_os("STATITE_TEST_BUILD").is_some_and(|it| it == "8");
+    if is_next { EIGHT } else { ProtocolVersion::SEVEN }
 });
 
 thread_local! {
@@ -37,13 +37,13 @@ pub fn as_build<T>(newest: ProtocolVersion, run: impl FnOnce() -> T) -> T {
     result
 }
 
-/// The content of a variant that build 6 does not have.
+/// The content of a variant that build 7 does not have.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct New<T>(pub Box<T>);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for New<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if ProtocolVersion::newest() < SEVEN {
+        if ProtocolVersion::newest() < EIGHT {
             return Err(D::Error::custom("unknown variant"));
         }
         Box::deserialize(deserializer).map(Self)
@@ -53,7 +53,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for New<T> {
 /// A report also names the session's version.
 pub(crate) fn change_message(crew: &Crew, message: MemberMessage) -> MemberMessage {
     match message {
-        MemberMessage::Report(report) if crew.version >= SEVEN => {
+        MemberMessage::Report(report) if crew.version >= EIGHT => {
             MemberMessage::ReportWithVersion(New(Box::new((crew.version, report))))
         }
         unchanged => unchanged,
@@ -62,7 +62,7 @@ pub(crate) fn change_message(crew: &Crew, message: MemberMessage) -> MemberMessa
 
 /// Confirmations that follow each other share one note.
 pub(crate) fn change_notes(crew: &Crew, notes: &mut Vec<Note>) {
-    if crew.version < SEVEN {
+    if crew.version < EIGHT {
         return;
     }
     let confirmation =

@@ -30,9 +30,9 @@ impl Entry {
 
     /// The version that this entry upgrades the app to, if it does. Only the first turn's event is decoded.
     pub fn upgrade(&self) -> Option<BundleHash> {
-        let body = wire::after_version(&self.data).ok().filter(|_| self.kind == EntryKind::Turns)?;
-        let (_, turns) = postcard::take_from_bytes::<usize>(body).ok().filter(|&(count, _)| count > 0)?;
-        let (event, _) = postcard::take_from_bytes(turns).ok()?;
+        let data = Some(&self.data).filter(|_| self.kind == EntryKind::Turns)?;
+        wire::decode_first::<usize>(data).ok().filter(|&(turns, _)| turns > 0)?;
+        let ((_, event), _) = wire::decode_first::<(usize, Event)>(data).ok()?;
         if let Event::Upgrade { bundle } = event { Some(bundle) } else { None }
     }
 }

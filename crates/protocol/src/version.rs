@@ -11,16 +11,16 @@ use serde::{Deserialize, Serialize};
 pub struct ProtocolVersion(pub u16);
 
 impl ProtocolVersion {
-    /// That of a cluster or a session that has never been raised. It never changes, since founders of different builds must
-    /// agree on their first crew.
+    /// That of a cluster file or a record which names none.
     pub const FIRST: Self = Self(6);
+    pub const SEVEN: Self = Self(7);
     /// The oldest that this build speaks.
     pub const OLDEST: Self = Self(6);
 
     /// The newest that this build speaks.
     #[cfg(not(feature = "next-version"))]
     pub fn newest() -> Self {
-        Self(6)
+        Self::SEVEN
     }
 
     pub fn is_first(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Seeds in which the cluster is upgraded. Only tests have version 7, so `statite sim` cannot run them. To run others:
+//! Seeds in which the cluster is upgraded. Only tests have version 8, so `statite sim` cannot run them. To run others:
 //!
 //!     MIXED_SEEDS=46000001000..46000002000 cargo test -p statite-sim --test mixed_builds
 
@@ -20,7 +20,7 @@ fn a_cluster_that_is_upgraded_amid_faults_keeps_every_promise() {
         "hosts put back to the earlier build",
         "sessions raised",
         "sessions raised beside outdated hosts",
-        "records of version 7",
+        "records of version 8",
         "recoveries",
     ] {
         println!("{what}: {}", sweep.tally.get(what));

@@ -30,7 +30,16 @@ fn the_credential_of_the_api_issues_tokens_until_it_is_revoked_and_is_no_operato
 
     let (name, args, ancestors) = <_>::default();
     let founders = [found.status().crew.voters[0]; 3];
-    let unlisted = SessionSpec { name, site, bundle, args, founders, ancestors, kept_id: None };
+    let unlisted = SessionSpec {
+        name,
+        site,
+        bundle,
+        args,
+        founders,
+        ancestors,
+        kept_id: None,
+        first_version: statite_protocol::ProtocolVersion::SEVEN,
+    };
     let requests = [
         Request::Close { session, force: true },
         Request::Discard(session),

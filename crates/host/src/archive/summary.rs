@@ -8,7 +8,7 @@ use statite_protocol::wire;
 use super::{Archive, ArchiveError, SUMMARY, Saved};
 
 const MAGIC: &[u8; 8] = b"STATSAVE";
-const VERSION: u32 = 6;
+const VERSION: u32 = wire::VERSION as u32;
 /// Earlier saves are converted first.
 const OLDEST_READ: u32 = 4;
 
@@ -32,7 +32,8 @@ impl Archive {
     pub(super) fn write_summary(&self, saved: &Saved, files: &[&str]) -> Result<(), ArchiveError> {
         let hashes = files.iter().map(|&name| Ok((name.to_owned(), self.hash_of(name)?)));
         let hashes = hashes.collect::<Result<Hashes, ArchiveError>>()?;
-        let rest = [MAGIC, &VERSION.to_le_bytes()[..], &wire::encode(&(saved, hashes))].concat();
+        let body = wire::encode(&(saved, hashes));
+        let rest = [MAGIC, &u32::from(body[0]).to_le_bytes()[..], &body].concat();
         self.write(SUMMARY, &[blake3::hash(&rest).as_bytes(), &rest[..]].concat())
     }
 

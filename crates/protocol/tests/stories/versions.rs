@@ -1,22 +1,22 @@
 //! When a session takes up the cluster's new version of the protocol, and whom it then keeps out.
 
-use statite_protocol::next_version::{SEVEN, as_build};
+use statite_protocol::next_version::{EIGHT, as_build};
 use statite_protocol::wire::{self, MemberMessage, PeerBody};
 use statite_protocol::{EntryKind, HostId, Input, ProtocolVersion, Recording, StationInput, Time};
 
 use crate::stage::{Fate, Stage};
 
-const SIX: ProtocolVersion = ProtocolVersion::FIRST;
+const SEVEN: ProtocolVersion = ProtocolVersion::SEVEN;
 
-/// Every host runs build 7, in a cluster that is still at version 6.
+/// Every host runs build 8, in a cluster that is still at version 7.
 fn with_new_builds(story: impl FnOnce(&mut Stage)) {
-    as_build(SEVEN, || story(&mut Stage::serving()));
+    as_build(EIGHT, || story(&mut Stage::serving()));
 }
 
 fn tell(stage: &mut Stage, hosts: &[usize], stations: &[usize]) {
-    hosts.iter().for_each(|&host| stage.hosts[host].inbox.push_back(Input::ClusterVersion(SEVEN)));
+    hosts.iter().for_each(|&host| stage.hosts[host].inbox.push_back(Input::ClusterVersion(EIGHT)));
     for &station in stations {
-        stage.stations[station].process.handle(Time::ZERO, StationInput::ClusterVersion(SEVEN));
+        stage.stations[station].process.handle(Time::ZERO, StationInput::ClusterVersion(EIGHT));
     }
 }
 
@@ -27,19 +27,19 @@ fn version(stage: &mut Stage) -> Option<ProtocolVersion> {
 
 fn raise(stage: &mut Stage) {
     tell(stage, &[0, 1, 2], &[0, 1]);
-    stage.run_until("the session is raised", |stage| version(stage) == Some(SEVEN));
+    stage.run_until("the session is raised", |stage| version(stage) == Some(EIGHT));
     stage.run(1000);
 }
 
-fn build_6_reads_log_of(stage: &Stage, host: usize) -> bool {
+fn build_7_reads_log_of(stage: &Stage, host: usize) -> bool {
     let entries = stage.hosts[host].disk.entries.iter();
     let mut turns = entries.filter(|it| it.kind == EntryKind::Turns && !it.data.is_empty());
-    as_build(SIX, || turns.all(|it| wire::decode::<Recording>(&it.data).is_ok()))
+    as_build(SEVEN, || turns.all(|it| wire::decode::<Recording>(&it.data).is_ok()))
 }
 
-fn build_6_starts_on(stage: &Stage, host: usize) -> Result<(), String> {
+fn build_7_starts_on(stage: &Stage, host: usize) -> Result<(), String> {
     let stored = stage.hosts[host].disk.stored(stage.spec.id());
-    as_build(SIX, || stored[0].check(HostId(host as u32)))
+    as_build(SEVEN, || stored[0].check(HostId(host as u32)))
 }
 
 fn is_new(body: &PeerBody) -> bool {
@@ -58,15 +58,15 @@ fn nothing_new_is_sent_or_stored_while_any_voter_or_station_has_yet_to_hear() {
             });
             tell(stage, hosts, stations);
             stage.run(4000);
-            assert_eq!(version(stage), Some(SIX), "with {hosts:?} and {stations:?}");
+            assert_eq!(version(stage), Some(SEVEN), "with {hosts:?} and {stations:?}");
             assert!(
                 (0..3)
-                    .all(|host| build_6_reads_log_of(stage, host) && build_6_starts_on(stage, host).is_ok())
+                    .all(|host| build_7_reads_log_of(stage, host) && build_7_starts_on(stage, host).is_ok())
             );
 
             stage.heal();
             raise(stage);
-            assert!(!build_6_reads_log_of(stage, 1));
+            assert!(!build_7_reads_log_of(stage, 1));
             stage.expect_service();
         });
     }
@@ -78,9 +78,9 @@ fn a_learner_that_has_yet_to_hear_holds_it_up_too() {
         stage.add_lasting_learner(3);
         tell(stage, &[0, 1, 2], &[0, 1]);
         stage.run(3000);
-        assert_eq!(version(stage), Some(SIX));
+        assert_eq!(version(stage), Some(SEVEN));
         tell(stage, &[3], &[]);
-        stage.run_until("the session is raised", |stage| version(stage) == Some(SEVEN));
+        stage.run_until("the session is raised", |stage| version(stage) == Some(EIGHT));
     });
 }
 
@@ -95,9 +95,9 @@ fn nothing_new_is_used_between_the_proposal_and_its_commit() {
             assert!(!is_new(body), "{body:?}");
             Fate::Deliver
         });
-        stage.run_until("it is proposed", |stage| build_6_starts_on(stage, 0).is_err());
+        stage.run_until("it is proposed", |stage| build_7_starts_on(stage, 0).is_err());
         stage.run(300);
-        assert!(version(stage) == Some(SIX) && build_6_reads_log_of(stage, 0));
+        assert!(version(stage) == Some(SEVEN) && build_7_reads_log_of(stage, 0));
     });
 }
 
@@ -107,11 +107,11 @@ fn the_version_outlasts_an_election_and_a_recovery_by_hosts_that_have_forgotten_
         raise(stage);
         stage.restart_source();
         stage.expect_service();
-        assert_eq!(version(stage), Some(SEVEN));
+        assert_eq!(version(stage), Some(EIGHT));
         stage.run(3000);
         stage.cut_power();
         stage.expect_service();
-        assert_eq!(version(stage), Some(SEVEN));
+        assert_eq!(version(stage), Some(EIGHT));
     });
 }
 
@@ -120,7 +120,7 @@ fn an_outdated_host_is_no_member_of_a_raised_session_until_it_is_upgraded() {
     with_new_builds(|stage| {
         raise(stage);
         stage.kill(3);
-        as_build(SIX, || stage.start(3));
+        as_build(SEVEN, || stage.start(3));
         stage.wanted = vec![0, 3, 1];
         stage.run(3000);
         assert!(stage.status(3).is_none() && stage.hosts[3].disk.entries.is_empty());
@@ -136,7 +136,7 @@ fn an_outdated_host_is_no_member_of_a_raised_session_until_it_is_upgraded() {
 fn a_host_that_accepted_just_before_the_raise_does_not_join_if_it_is_outdated() {
     with_new_builds(|stage| {
         stage.kill(3);
-        as_build(SIX, || stage.start(3));
+        as_build(SEVEN, || stage.start(3));
         tell(stage, &[0, 1, 2], &[0]);
         stage.run(1100);
         stage.intercept(
@@ -145,7 +145,7 @@ fn a_host_that_accepted_just_before_the_raise_does_not_join_if_it_is_outdated() 
         stage.wanted = vec![0, 3, 1];
         stage.run_until("it has accepted", |stage| stage.holds_a_message());
         tell(stage, &[], &[1]);
-        stage.run_until("the session is raised", |stage| version(stage) == Some(SEVEN));
+        stage.run_until("the session is raised", |stage| version(stage) == Some(EIGHT));
         stage.heal();
         stage.release();
         stage.run_until("it is listed", |stage| {
@@ -161,7 +161,7 @@ fn a_host_that_accepted_just_before_the_raise_does_not_join_if_it_is_outdated() 
 fn the_earlier_build_does_not_start_on_a_raised_sessions_disk() {
     with_new_builds(|stage| {
         raise(stage);
-        let problem = build_6_starts_on(stage, 2).unwrap_err();
-        assert!(problem.contains("raised to protocol version 7"), "{problem}");
+        let problem = build_7_starts_on(stage, 2).unwrap_err();
+        assert!(problem.contains("raised to protocol version 8"), "{problem}");
     });
 }

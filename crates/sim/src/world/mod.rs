@@ -114,9 +114,11 @@ impl World {
     /// run, if it has one.
     pub fn finish(mut self) -> Report {
         #[cfg(feature = "next-version")]
-        if self.plan.is_mixed && statite_protocol::ProtocolVersion::newest().is_first() {
-            use statite_protocol::next_version::{SEVEN, as_build};
-            return as_build(SEVEN, || self.finish());
+        if self.plan.is_mixed
+            && statite_protocol::ProtocolVersion::newest() < statite_protocol::next_version::EIGHT
+        {
+            use statite_protocol::next_version::{EIGHT, as_build};
+            return as_build(EIGHT, || self.finish());
         }
         let violation = self.run_while(|world| !matches!(world.stage, Stage::Done)).err();
         if violation.is_some() {

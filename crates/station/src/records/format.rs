@@ -1,6 +1,7 @@
 //! The bytes of a file of records. `docs/formats.md` describes them.
 
 use serde::{Deserialize, Serialize};
+use statite_protocol::wire::{self, since7};
 use statite_protocol::{Rank, SessionId, StationRecord};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -62,12 +63,23 @@ pub(super) fn append_frame(
     offset: u64,
     frame: &Frame<&StationRecord>,
 ) {
-    let body = postcard::to_stdvec(frame).expect("every sequence in it knows its length");
-    let checksum = checksum(&body, file_number, offset + bytes.len() as u64);
+    let encoded = wire::encode(frame);
+    // A frame of version 6 begins with its tag, which is lower than any version.
+    let body = encoded.strip_prefix(&[wire::OLDEST_WRITTEN]).unwrap_or(&encoded);
+    let checksum = checksum(body, file_number, offset + bytes.len() as u64);
     bytes.extend(MARKER);
     bytes.extend((body.len() as u32).to_le_bytes());
     bytes.extend(checksum.to_le_bytes());
     bytes.extend(body);
+}
+
+fn decode_frame(body: &[u8]) -> Option<Frame> {
+    if body.first() > Some(&wire::OLDEST_WRITTEN) {
+        return wire::decode(body).ok();
+    }
+    // In postcard a zero is an empty set or `None`, here for the fields that earlier versions lack. After a whole frame it
+    // is ignored.
+    since7::as_version(wire::OLDEST_WRITTEN, || postcard::from_bytes(&[body, &[0, 0]].concat()).ok())
 }
 
 pub(super) fn parse(file: &[u8], number: u64) -> Result<Contents, OtherFormat> {
@@ -83,10 +95,7 @@ pub(super) fn parse(file: &[u8], number: u64) -> Result<Contents, OtherFormat> {
         if let Some((_, body, rest)) =
             split_frame(&file[offset..]).filter(|&(found, body, _)| found == expected(body))
         {
-            // In postcard a zero is an empty set or `None`, here for the fields that earlier versions lack. After a whole
-            // frame it is ignored.
-            let body = [body, &[0, 0]].concat();
-            contents.frames.push(postcard::from_bytes(&body).map_err(|_| OtherFormat)?);
+            contents.frames.push(decode_frame(body).ok_or(OtherFormat)?);
             offset = file.len() - rest.len();
         } else {
             if (offset as u64) < synced {

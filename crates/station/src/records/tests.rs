@@ -165,7 +165,7 @@ fn a_frame_from_another_file_or_another_offset_is_not_read() {
 fn an_earlier_builds_record_makes_up_only_for_revoked_stations_that_its_list_skips() {
     let (disk, (session, mut record)) = (Disk::new(), record(1, 4));
     record.stations = [1, 4].into();
-    let mut body = postcard::to_stdvec(&Frame::Record(session, &record)).unwrap();
+    let mut body = statite_protocol::wire::encode(&Frame::Record(session, &record))[1..].to_vec();
     body.truncate(body.len() - 2);
     let mut bytes = format::header_of(format::EARLIER_VERSION, 0);
     bytes.resize(HEADER_BYTES, 0);
