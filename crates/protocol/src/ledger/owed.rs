@@ -78,7 +78,8 @@ impl Ledger {
 impl SessionStatus {
     pub fn owed(&self) -> Owed {
         self.owed.as_deref().cloned().unwrap_or_else(|| {
-            let open = self.calls.iter().filter(|it| matches!(it.state, CallStage::Queued | CallStage::Sending(_)));
+            let open =
+                self.calls.iter().filter(|it| matches!(it.state, CallStage::Queued | CallStage::Sending(_)));
             let calls = open.count() as u64;
             Owed {
                 inputs: None,

@@ -47,7 +47,7 @@ impl Finish {
         match self {
             Self::Unasked => false,
             Self::Asked if app.is_running => false,
-            Self::Asked if !awaits_more(copy.newest_ledger()) && app.has_steps != Some(true) => true,
+            Self::Asked if !awaits_more(&copy.newest_ledger()) && app.has_steps != Some(true) => true,
             Self::Asked => {
                 *self = Self::Logged;
                 notes.push(Note::Finishing);

@@ -15,8 +15,8 @@ use crate::ledger::EVERY_RECOVERY;
 use crate::member::{Consensus, LocalClients, Member};
 use crate::wire::{CLOSED_SINCE, DISPUTED, NO_MORE_TURNS, NOT_OWNER, Resume};
 use crate::{
-    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Position, ProtocolVersion, Saving,
-    Seq, SessionId, Tenure, Time,
+    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Position,
+    ProtocolVersion, Saving, Seq, SessionId, Tenure, Time,
 };
 
 pub(super) struct LifeCycle {

@@ -58,7 +58,11 @@ fn a_close_ends_a_call_as_not_sent_only_once_no_request_can_write_a_byte() {
         stage.close(false);
         stage.run(8000);
         assert!(matches!(stages(&mut stage)[..], [CallStage::Sending(_)]));
-        end(&mut stage, 1, if may_have_arrived { RequestEnd::Lost("it was reset".into()) } else { refused() });
+        end(
+            &mut stage,
+            1,
+            if may_have_arrived { RequestEnd::Lost("it was reset".into()) } else { refused() },
+        );
         assert_eq!(kept_for(&mut stage).untold.unwrap().failed_calls, 1);
         assert_eq!(matches!(stages(&mut stage)[..], [CallStage::NotSent(_)]), !may_have_arrived);
         assert_eq!(stage.requests.len(), 2);

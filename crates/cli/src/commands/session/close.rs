@@ -390,7 +390,13 @@ impl Closer {
             None | Some(State::Diverged(_)) if !self.force => {}
             Some(state) if !self.force && is_stopped(state) && session.status().unanswered_effects > 0 => {
                 let Ok(survey) = operator.survey() else { return Ok(()) };
-                let asked = operator.close_stopped(source, session, &survey, self.accepts_doubtful_effects, request(true));
+                let asked = operator.close_stopped(
+                    source,
+                    session,
+                    &survey,
+                    self.accepts_doubtful_effects,
+                    request(true),
+                );
                 self.has_asked |= matches!(asked, Ok(()) | Err(CallError::Unlogged));
                 asked?;
             }

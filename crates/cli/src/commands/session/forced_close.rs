@@ -13,7 +13,8 @@ use super::owed::Debts;
 use super::unlogged_save::UnloggedSave;
 use crate::output::{list, printable};
 
-const UNCOUNTED: &str = "any unanswered effects, open calls, unfinished work and untaken outputs, which no host can count now";
+const UNCOUNTED: &str =
+    "any unanswered effects, open calls, unfinished work and untaken outputs, which no host can count now";
 
 /// `through_source` returns whether a source has logged the close.
 pub fn of_held(

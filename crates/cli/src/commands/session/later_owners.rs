@@ -50,8 +50,14 @@ impl fmt::Display for LaterOwner {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (done, risk) = match &self.done {
             Some(done) => (format!("has {} in all", describe(done)), risk(done)),
-            None => ("may have acknowledged inputs, or made effects or calls".into(), format!(" {MAY_REPEAT}")),
+            None => {
+                ("may have acknowledged inputs, or made effects or calls".into(), format!(" {MAY_REPEAT}"))
+            }
         };
-        write!(f, "Session {} has had this state since, and {done}. This session lacks what it did.{risk}", self.id)
+        write!(
+            f,
+            "Session {} has had this state since, and {done}. This session lacks what it did.{risk}",
+            self.id
+        )
     }
 }

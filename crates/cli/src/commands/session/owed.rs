@@ -20,14 +20,18 @@ pub struct Debts {
 
 impl Debts {
     pub fn of(owed: &Owed) -> Self {
-        let Owed { inputs, jobs, effects, calls, unsent_calls, untold, unconfirmed_clients, absent_clients } = owed;
+        let Owed { inputs, jobs, effects, calls, unsent_calls, untold, unconfirmed_clients, absent_clients } =
+            owed;
         let counted = |kinds: [(u64, &str); 2]| {
             Vec::from_iter(kinds.into_iter().filter(|it| it.0 > 0).map(|(number, kind)| count(number, kind)))
         };
         let unsent = match &unsent_calls[..] {
             [] => None,
             [call] => Some(format!("call {call} was not sent, because it waited behind an unknown one")),
-            calls => Some(format!("calls {} were not sent, because they waited behind an unknown one", list(calls))),
+            calls => Some(format!(
+                "calls {} were not sent, because they waited behind an unknown one",
+                list(calls)
+            )),
         };
         let kept = unconfirmed_clients.iter().map(|ClientId(client)| {
             format!("Client {client} left outputs unconfirmed, and may lack them. They are kept for up to 10 minutes, in case it returns")
@@ -45,14 +49,16 @@ impl Debts {
 
     /// All that is left undone once its turns have stopped, if anything is.
     pub fn undone(&self) -> Option<String> {
-        let work = (!self.work.is_empty()).then(|| format!("its app is left with {}", self.work.join(" and ")));
+        let work =
+            (!self.work.is_empty()).then(|| format!("its app is left with {}", self.work.join(" and ")));
         let parts = Vec::from_iter(self.missed.iter().cloned().chain(work));
         (!parts.is_empty()).then(|| parts.join(", and "))
     }
 }
 
 pub fn add_to_json(owed: &Owed, json: &mut Value) {
-    let Owed { inputs, jobs, effects, calls, unsent_calls, untold, unconfirmed_clients, absent_clients } = owed;
+    let Owed { inputs, jobs, effects, calls, unsent_calls, untold, unconfirmed_clients, absent_clients } =
+        owed;
     json["unfinished_inputs"] = json!(inputs);
     json["unfinished_jobs"] = json!(jobs);
     json["unanswered_effects"] = json!(effects);

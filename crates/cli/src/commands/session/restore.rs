@@ -172,7 +172,11 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let rejected = operator.callers(&survey, search.lineage[0]).rejections(&awaited).len();
     let repeated = (state.effects_to_call().len() - rejected) as u64;
     let restored = survey.get(id);
-    ensure!(!restored.as_ref().is_some_and(|it| has_stopped(it) || !it.is_open()), "{}", OwnerError::Closed(id));
+    ensure!(
+        !restored.as_ref().is_some_and(|it| has_stopped(it) || !it.is_open()),
+        "{}",
+        OwnerError::Closed(id)
+    );
     let mut text = match durable {
         true => format!("Restored {} as {id}, on {}\n", args.name, list(crew.map(|host| host.in_cell(cell)))),
         false => format!(
@@ -190,7 +194,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "last_inputs": state.ledger.clients.last_inputs_in_state(),
         "unanswered_effects": repeated, "succeeded_effects": state.succeeded_effects(),
         "rejected_effects": rejected_effects(&state, repeated),
-        "after_the_save": missing.filter(|_| later_owners.is_empty()), 
+        "after_the_save": missing.filter(|_| later_owners.is_empty()),
         "later_owners": Vec::from_iter(later_owners.iter().map(LaterOwner::json)),
         "state": restored.as_ref().map(SessionSurvey::state_name),
         "short_of": state.saved.short_of.map(|end| end.index),

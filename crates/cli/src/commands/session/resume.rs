@@ -150,16 +150,17 @@ fn resume(args: Options, operator: &mut Operator, out: &Context) -> Result<Outco
              The hosts that answer have old disks. Reach the other hosts, or stop them first"
         );
         risks = risks_of(operator, &session, &resume);
-        let cause = match session.status().crew.is_confirmed() && matches!(session.state(), Some(State::Unmarked { .. })) {
-            true => "has no station's record of how far it had got. If no host's disk was put back, run `statite cluster \
-                     add-stations --disks-are-current`",
+        let cause = match session.status().crew.is_confirmed()
+            && matches!(session.state(), Some(State::Unmarked { .. }))
+        {
+            true => {
+                "has no station's record of how far it had got. If no host's disk was put back, run `statite cluster \
+                     add-stations --disks-are-current`"
+            }
             false => "was recovered from disks",
         };
         // Showing a loss counts as the operator's having seen it.
-        ensure!(
-            !args.is_one_of_many,
-            "nothing was changed, because it {cause}. Resume it by itself"
-        );
+        ensure!(!args.is_one_of_many, "nothing was changed, because it {cause}. Resume it by itself");
         out.say(&format!("{name} {cause}. Carrying on risks this:\n  {}", risks.join("\n  ")));
         needs = missing_flags(&session, &resume)?;
         let mark = highest.filter(|it| is_behind && it.generation != session.status().crew.reformed);

@@ -50,7 +50,11 @@ impl Shortfall {
                 "The original acknowledged nothing after the save, and made no effect or call.".into()
             }
             Some(missing) => {
-                format!("After the save, the original {}. This session lacks them.{}", describe(missing), risk(missing))
+                format!(
+                    "After the save, the original {}. This session lacks them.{}",
+                    describe(missing),
+                    risk(missing)
+                )
             }
         }
     }
