@@ -205,3 +205,15 @@ It now also accepts that host's own notice that it left for being too slow. Its 
 
 `lost_donor_spoils_a_sound_base:during_a_delta_sync` killed the donor 2.5 s after the sync began, and failed its set-up in CI when a sync took 1.9 s. The length depends on how far replay has got first. Hurried replay was suspected, but it begins after a second, and that sync began at 0.8.
 The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill's time and the demand are the same, and a second reader found it as strict. It was not run against a build without T905's fix.
+
+## With the account of a close
+
+Nobody else has checked these yet.
+
+| Test | It demanded | It now demands |
+|---|---|---|
+| `no_job_starts_while_a_close_waits_for_the_services_answers` | That a close abandons a waiting job, which is O2769 | As `no_job_starts_once_a_close_has_stopped_the_turns`, exactly which jobs run and how many are left |
+| `a_client_whose_input_is_unfinished_is_not_told_closed` | That a plain close deletes an unfinished input | That it is kept and counted, through a move and a power cut, until it is given up. The clients' endings are the same |
+| `a_close_keeps_a_call_that_it_could_not_send` | That the unsent call is still open, so untold | That the app is told, and the session is kept all the same and names it |
+| The simulator's operator | Gave up an `unsaved` session for a failed app, call or last turn | Also for jobs that are left, or a call that the close did not send. Any other `unsaved` still fails the run |
+| `failed_close_with_save_cancels_the_last_turn:after_ctrl_c` | Raced the command with SIGINT, which a run in the background ignores | Holds the command at its first step by stopping the stations, and ends it with SIGTERM |

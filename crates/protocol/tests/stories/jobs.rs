@@ -58,15 +58,15 @@ fn a_result_from_the_other_side_of_a_recovery_is_ignored() {
 }
 
 #[test]
-fn no_job_starts_while_a_close_waits_for_the_services_answers() {
+fn no_job_starts_once_a_close_has_stopped_the_turns() {
     let (mut stage, pid) = with_a_client();
-    (stage.hosts[0].job_time, stage.sink_away) = ((300, 0), true);
-    ["effect", "job 1", "job 2"].into_iter().for_each(|it| stage.send(pid, it));
+    (stage.hosts[0].job_time, stage.sink_away) = ((4000, 0), true);
+    ["effect", "job 1", "job 2", "job 3"].into_iter().for_each(|it| stage.send(pid, it));
     stage.run_until("the first has begun", |stage| !stage.hosts[0].jobs.is_empty());
     stage.close(false);
-    stage.run(1000);
-    assert_eq!((stage.ledger().closure, stage.ledger().jobs.unanswered()), (Closure::Open, 1));
-    assert_eq!(stage.hosts[0].jobs, [Seq(1)]);
+    stage.run(10_000);
+    assert_eq!((stage.ledger().closure, stage.ledger().jobs.unanswered()), (Closure::Closing, 2));
+    assert_eq!(stage.hosts[0].jobs, [Seq(1), Seq(2)]);
 }
 
 /// Keeps worker 0 busy for so many seconds, with jobs of 20 ms that wait for 30 on host 0.

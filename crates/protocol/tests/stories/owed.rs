@@ -93,6 +93,7 @@ fn no_fault_leaves_a_session_that_serves_and_awaits_a_save() {
         assert_eq!(stage.operate(0, request), Response::Done);
         stage.run(delay);
         stage.restart_source();
+        stage.run(3000);
         let is_lost = stage.await_state(|it| matches!(it, State::Serving | State::Unsaved)) == State::Serving;
         assert_eq!(stage.ledger().saving == Saving::Awaited, !is_lost);
         stage.close(false);
