@@ -86,7 +86,7 @@ pub enum OperatorError {
     Rejected { host: ProcessId, reason: Rejection },
     #[error("host {} refused: {reason}", host.number())]
     Refused { host: ProcessId, reason: String },
-    #[error("host {} has a sky or addresses that another operator has applied meanwhile", .0.number())]
+    #[error("host {} has a change that another operator has applied meanwhile", .0.number())]
     RivalLayout(ProcessId),
     #[error("host {} cannot store it: {reason}", host.number())]
     NotStored { host: ProcessId, reason: String },

@@ -83,7 +83,7 @@ impl Configuration {
         })
     }
 
-    /// Whether the sky and addresses in force are not those of the newest version, which only carried older ones along.
+    /// Whether the layout in force is not that of the newest version, which only carried an older one along.
     pub fn has_layout_of_a_rival(&self) -> bool {
         self.known.rival_with_layout().is_some()
     }
@@ -95,12 +95,12 @@ impl Configuration {
         self.known.rival_with_layout().unwrap_or(newest).signed.has_rival_at(path, newest.file.version)
     }
 
-    /// `None` if the sky and addresses in force are not from a signed version.
+    /// `None` if the layout in force is not from a signed version.
     pub fn layout_origin(&self) -> Option<LayoutOrigin> {
         self.known.latest_layout().filter(|_| self.known.unsigned.is_none())
     }
 
-    /// What a version with the sky and addresses of `file` names as their origin, unless it changes them.
+    /// What a version with the layout of `file` names as its origin, unless it changes it.
     pub fn layout_origin_for(&self, file: &ClusterFile) -> Option<LayoutOrigin> {
         self.layout_origin().filter(|_| file.has_layout_of(&self.file))
     }
@@ -271,7 +271,7 @@ impl Known {
         let mut trust = postcard::to_stdvec(&trust).expect("sets know their lengths");
         let mut file = ClusterFile { revoked, ..newest.with_local_settings_of(local) };
         if let Some(rival) = self.rival_with_layout().filter(|_| self.unsigned.is_none()) {
-            (file.sky, file.book) = (rival.file.sky.clone(), rival.file.book.clone());
+            file = file.with_layout_of(&rival.file);
             trust.extend(rival.layout_origin.lines().bytes());
         }
         if let Some(protocol) = signed_protocol.filter(|&it| it > file.protocol) {

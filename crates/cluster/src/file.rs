@@ -177,9 +177,23 @@ impl ClusterFile {
         Self { bind: other.bind, site_binds: other.site_binds.clone(), ..self.clone() }
     }
 
-    /// Whether both have the same sky and addresses.
+    /// The *layout* is every field but those named here, which are local or are merged from rival versions. So a new table
+    /// is protected like the sky.
+    pub fn with_layout_of(&self, other: &Self) -> Self {
+        Self {
+            version: self.version,
+            protocol: self.protocol,
+            authority: self.authority.clone(),
+            next_authority: self.next_authority.clone(),
+            rival_authorities: self.rival_authorities.clone(),
+            endorsements: self.endorsements.clone(),
+            revoked: self.revoked.clone(),
+            ..other.with_local_settings_of(self)
+        }
+    }
+
     pub fn has_layout_of(&self, other: &Self) -> bool {
-        self.sky == other.sky && self.book == other.book
+        self.with_layout_of(other) == *self
     }
 
     /// The current authorities and the retired ones.

@@ -1,4 +1,4 @@
-//! Which version last changed the *layout*: the sky and the addresses.
+//! Which version last changed the [layout](ClusterFile::with_layout_of).
 //!
 //! Every version has a layout, but a revocation or a new key only carries along the one that its operator knew. That
 //! must not replace one that has been applied since. So such a version names the origin of its layout in comments at the

@@ -45,7 +45,7 @@ impl Signed {
         Self::carrying(file, None, key)
     }
 
-    /// Without an `origin`, the file's sky and addresses count as changed by this version.
+    /// Without an `origin`, the file's layout counts as changed by this version.
     pub fn carrying(file: &ClusterFile, origin: Option<LayoutOrigin>, key: &ClusterKey) -> Self {
         Self::with_quorum(file, origin, &Quorum::of(&file.book), key)
     }

@@ -111,7 +111,7 @@ fn list_stations(
         let own = ClusterFile::load(out.cluster_path()).into_diagnostic()?;
         ensure!(
             own.has_layout_of(&file),
-            "no station was added, because a key is being replaced, and the hosts' sky or addresses are not the cluster \
+            "no station was added, because a key is being replaced, and the hosts' layout is not the cluster \
              file's. Run `statite cluster authority retire` first, or `statite cluster pull` if you trust that change"
         );
         file.revoked = own.revoked;

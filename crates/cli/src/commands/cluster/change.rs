@@ -79,13 +79,13 @@ impl<'a> Change<'a> {
     }
 
     /// For a change of whom the cluster trusts. A version that was signed while no host answered may have come from an old
-    /// file, and this change would put it in force unchecked. So the hosts' sky and addresses are signed over it first.
+    /// file, and this change would put it in force unchecked. So the hosts' layout is signed over it first.
     pub fn begin_with_layout_kept(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
         Self::begin_keeping_layout(out, key, false, |_, _| true)
     }
 
     /// For delivering a file that has no edits. If it has revocations or keys that the hosts lack, it is from such a
-    /// change, and its sky and addresses were only carried along.
+    /// change, and its layout was only carried along.
     pub fn begin_delivery(out: &'a OperatorArgs, key: Option<&Path>, force: bool) -> Result<Self> {
         Self::begin_keeping_layout(out, key, force, |own, theirs| {
             let mut revoked = theirs.revoked.clone();
@@ -124,7 +124,7 @@ impl<'a> Change<'a> {
         let now = theirs.sky_time(Instant::now());
         let strands =
             !stranded(under_theirs.as_ref().unwrap_or(&survey), &theirs, operator.cluster(), now).is_empty();
-        let (own, ClusterFile { sky, book, .. }) = (operator.cluster(), ClusterFile::clone(&theirs.file));
+        let own = operator.cluster();
         let [own_origin, their_origin] =
             [own, &theirs].map(|it| it.configuration.layout_origin().map(LayoutOrigin::numbers));
         let are_some_silent = survey.answering().count() < survey.hosts.len();
@@ -162,12 +162,12 @@ impl<'a> Change<'a> {
             change.operator.use_cluster(theirs);
             change.amend(|file| _ = file.revoked.extend(&revoked))?;
         } else if keeps_theirs {
-            out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
+            out.say("The cluster file has a version that no host has. The hosts' sky, addresses, services and apps are kept");
             // This counts as a change of layout, so it must not overtake another operator's either.
             let from = own.configuration.layout_origin().filter(|_| !own.file.has_layout_of(&theirs.file));
             change.replaced = from;
             change.layout_change.answering = change.operator.answering_with_removed(&survey);
-            change.amend(|file| (file.sky, file.book) = (sky.clone(), book.clone()))?;
+            change.amend(|file| *file = file.with_layout_of(&theirs.file))?;
             change.replaced = None;
         }
         Ok(change)
