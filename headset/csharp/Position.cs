@@ -8,8 +8,10 @@ namespace Statite
     /// <summary>All that another <see cref="Session"/> needs to carry on where a closed one stopped.</summary>
     public sealed class Position
     {
-        const int Version = 1, ChecksumBytes = 32;
+        const int Version = 2, ChecksumBytes = 32;
 
+        /// <summary>Whose it is, as <see cref="Wire.HolderOf"/> gives it. Version 1 names nobody, and is taken for the token's.</summary>
+        internal string Holder;
         internal bool IsServed;
         internal long Acknowledged, Outputs;
         internal string Digest = new string('0', 16);
@@ -30,6 +32,7 @@ namespace Statite
             var bytes = new MemoryStream();
             var writer = new BinaryWriter(bytes);
             writer.Write(Version);
+            writer.Write(Holder ?? "");
             writer.Write(IsServed);
             foreach (long number in new[] { Acknowledged, Outputs, UnservedSince }.Concat(Transients)) writer.Write(number);
             writer.Write(Digest);
@@ -52,9 +55,11 @@ namespace Statite
         {
             int length = bytes.Length - ChecksumBytes;
             var reader = new BinaryReader(new MemoryStream(bytes));
-            if (length < 4 || !Checksum(bytes, length).SequenceEqual(bytes.Skip(length)) || reader.ReadInt32() != Version)
+            int version = length >= 4 && Checksum(bytes, length).SequenceEqual(bytes.Skip(length)) ? reader.ReadInt32() : 0;
+            if (version < 1 || version > Version)
                 throw new InvalidDataException("the stored position is damaged, or of a later version; join afresh");
-            var position = new Position { IsServed = reader.ReadBoolean() };
+            string holder = version == 1 ? "" : reader.ReadString();
+            var position = new Position { Holder = holder == "" ? null : holder, IsServed = reader.ReadBoolean() };
             position.Acknowledged = reader.ReadInt64();
             position.Outputs = reader.ReadInt64();
             position.UnservedSince = reader.ReadInt64();

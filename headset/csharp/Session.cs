@@ -54,9 +54,9 @@ namespace Statite
             Uri[] uris = addresses.Select(it => new Uri(it)).ToArray();
             if (uris.Length == 0 || uris.Any(it => it.Scheme != "ws" && it.Scheme != "wss"))
                 throw new ArgumentException("give one or more addresses, such as wss://NAME:7443/v1/session", nameof(addresses));
-            this.token = token ?? throw new ArgumentNullException(nameof(token));
             this.tracks = (tracks ?? new int[0]).Select(Wire.CheckedTrack).ToArray();
             this.position = position ?? new Position();
+            TakeToken(token);
             mayJoinAfresh = afresh;
             keptBytes = this.position.Unacknowledged.Sum(it => (long)Wire.Cost(it));
             stations = new Stations(uris, OnLeft);
@@ -132,7 +132,7 @@ namespace Statite
         /// <summary>Goes on with a newer token for the same client, without a pause. Call it before the old one expires.</summary>
         public void Renew(string newToken)
         {
-            token = newToken ?? throw new ArgumentNullException(nameof(newToken));
+            TakeToken(newToken);
             if (stations.Current?.HasSentOpen == true) stations.Current.Connection.Send($"{{\"type\":\"renew\",\"token\":{Wire.Quote(token)}}}");
         }
 
@@ -171,6 +171,16 @@ namespace Statite
                 if (outcome.Input == 0) LiveDropped?.Invoke(outcome.Ticket);
                 else LiveSent?.Invoke(outcome.Ticket, outcome.Input);
             }
+        }
+
+        /// <summary>A session cannot tell another's waiting inputs from this client's, and would run them.</summary>
+        void TakeToken(string token)
+        {
+            string holder = Wire.HolderOf(token ?? throw new ArgumentNullException(nameof(token)));
+            position.Holder = position.Holder ?? holder;
+            if (holder != null && holder != position.Holder)
+                throw new ArgumentException($"the token is for {holder}, and the position for {position.Holder}", nameof(token));
+            this.token = token;
         }
 
         void EnsureOpen()

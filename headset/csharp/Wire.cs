@@ -1,6 +1,7 @@
 using System;
 using System.Globalization;
 using System.Runtime.Serialization.Json;
+using System.Text;
 using System.Text.RegularExpressions;
 using System.Xml;
 
@@ -35,6 +36,15 @@ namespace Statite
     internal static class Wire
     {
         public const int MaxPayload = 65536, Tracks = 16;
+
+        /// <summary>The client and session that a token names, or null. They are the same in its renewals.</summary>
+        public static string HolderOf(string token)
+        {
+            string digits = Regex.Match(token, @"statite1\.((?:[A-Za-z0-9_-]{4})*)").Groups[1].Value;
+            string text = Encoding.ASCII.GetString(Convert.FromBase64String(digits.Replace('-', '+').Replace('_', '/')));
+            var name = Regex.Match(text, @"c([0-9]+)\.n[0-9a-f]+\.x([0-9a-f]{32})\.client\.statite");
+            return name.Success ? $"client {name.Groups[1]} of session {name.Groups[2]}" : null;
+        }
 
         /// <summary>What the terminal's window charges for an input.</summary>
         public static int Cost(byte[] payload) => payload.Length + 32;

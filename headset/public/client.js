@@ -217,6 +217,7 @@ export class Session {
         }
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
         this.position.unacknowledged = checkedInputs(this.position);
+        this.takeToken(token);
         if (this.position.check !== undefined && this.position.check !== checksum(this.position))
             delete this.position.seal;
         delete this.position.check;
@@ -245,7 +246,7 @@ export class Session {
         return ticket;
     }
     renew(token) {
-        this.token = token;
+        this.takeToken(token);
         if (this.socket?.readyState === WebSocket.OPEN)
             this.control({ type: "renew", token });
     }
@@ -266,6 +267,13 @@ export class Session {
         this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
         this.position.check = checksum(this.position);
         return this.position;
+    }
+    takeToken(token) {
+        const holder = holderOf(token);
+        const owner = (this.position.holder ??= holder);
+        if (holder !== undefined && holder !== owner)
+            throw new TypeError(`the token is for ${holder}, and the position for ${owner}`);
+        this.token = token;
     }
     get isAfresh() {
         return this.options.afresh === true && !this.position.served && this.pending === 0;
@@ -658,6 +666,14 @@ export class Session {
     control(message) {
         this.socket?.send(JSON.stringify(message));
     }
+}
+export function holderOf(token) {
+    const [, client, session] = /c(\d+)\.n[0-9a-f]+\.x([0-9a-f]{32})\.client\.statite/.exec(tokenBytes(token)) ?? [];
+    return session && `client ${client} of session ${session}`;
+}
+export function tokenBytes(token) {
+    const digits = /statite1\.((?:[\w-]{4})*)/.exec(token)?.[1] ?? "";
+    return atob(digits.replace(/-/g, "+").replace(/_/g, "/"));
 }
 async function probe(url) {
     const signal = AbortSignal.timeout(PROBE_LIFE_MS);

@@ -1,4 +1,4 @@
-import { Session } from "./client.js";
+import { Session, holderOf, tokenBytes } from "./client.js";
 import { Kind, Note, parse, shared, telemetry } from "./maintenance.js";
 import { LatencyChart, element, log, setStatus, write } from "./panel.js";
 const TELEMETRY_MS = 10;
@@ -18,11 +18,12 @@ class Headset {
     client;
     host;
     connected = true;
+    isOutOfStep = false;
     expertSeenAt = -Infinity;
     constructor(token) {
         const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
         this.session = new Session(url, token, this.handlers(), takePosition(token));
-        addEventListener("pagehide", () => keepPosition(token, this.session), { once: true });
+        addEventListener("pagehide", () => this.isOutOfStep || keepPosition(token, this.session), { once: true });
         addEventListener("pageshow", (event) => event.persisted && location.reload());
         if (isExpert) {
             setInterval(() => this.send(shared(Note.Presence)), PRESENCE_MS);
@@ -66,6 +67,7 @@ class Headset {
             },
             congested: (congested) => (congested ? setStatus("waiting", "Congested") : setStatus("good", "Live")),
             refused: ({ reason, message, saved_through, can_reopen }) => {
+                this.isOutOfStep = reason === "out_of_step";
                 const reopens = reason === "suspended" ? "An operator can resume it." : "It will reopen by itself.";
                 const outlook = can_reopen ? reopens : "It cannot reopen for this client.";
                 const detail = `Refused: ${message}. Inputs are known to be saved through number ${saved_through}. ${outlook}`;
@@ -143,19 +145,29 @@ class Headset {
 }
 function keepPosition(token, session) {
     const [wasTurnedAway, position] = [session.isClosed, session.close()];
+    if (!position.holder)
+        return;
     if ((wasTurnedAway || !position.served) && localStorage.getItem(storageKey(token)) !== null)
         return;
     const unacknowledged = position.unacknowledged.map((input) => btoa(String.fromCharCode(...input)));
     localStorage.setItem(storageKey(token), JSON.stringify({ ...position, unacknowledged }));
 }
 function takePosition(token) {
-    const kept = JSON.parse(localStorage.getItem(storageKey(token)) ?? "null");
-    localStorage.removeItem(storageKey(token));
+    const kept = takeStored(storageKey(token)) ?? takeEarlierPosition(token);
     const decode = (text) => Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
     return kept ? { ...kept, unacknowledged: kept.unacknowledged.map(decode) } : undefined;
 }
+function takeEarlierPosition(token) {
+    const kept = takeStored(`statite ${token.slice(-40)}`);
+    return tokenBytes(token).includes("api.statite") && !kept?.acknowledged ? null : kept;
+}
+function takeStored(key) {
+    const kept = JSON.parse(localStorage.getItem(key) ?? "null");
+    localStorage.removeItem(key);
+    return kept;
+}
 function storageKey(token) {
-    return `statite ${token.slice(-40)}`;
+    return `statite ${holderOf(token)}`;
 }
 addEventListener("hashchange", () => location.reload());
 document.body.dataset.screen = token ? (isExpert ? "expert" : "technician") : "join";

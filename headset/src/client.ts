@@ -138,6 +138,8 @@ export interface Handlers {
 
 /** All that another `Session` needs to carry on where a closed one stopped. It can be stored as JSON. */
 export interface Position {
+  /** Whose it is, as `holderOf` gives it. One that names nobody is taken for the token's. */
+  holder?: string;
   served: boolean;
   acknowledged: number;
   outputs: number;
@@ -410,6 +412,7 @@ export class Session {
     }
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
     this.position.unacknowledged = checkedInputs(this.position);
+    this.takeToken(token);
     // With its seal, a damaged count would pass for proof that the session has lost something, and stop it for everyone.
     if (this.position.check !== undefined && this.position.check !== checksum(this.position)) delete this.position.seal;
     delete this.position.check;
@@ -445,7 +448,7 @@ export class Session {
 
   /** Goes on with a newer token for the same client, without a pause. Call it before the old one expires. */
   renew(token: string): void {
-    this.token = token;
+    this.takeToken(token);
     if (this.socket?.readyState === WebSocket.OPEN) this.control({ type: "renew", token });
   }
 
@@ -469,6 +472,14 @@ export class Session {
     this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
     this.position.check = checksum(this.position);
     return this.position;
+  }
+
+  /** A session cannot tell another's waiting inputs from this client's, and would run them. */
+  private takeToken(token: string): void {
+    const holder = holderOf(token);
+    const owner = (this.position.holder ??= holder);
+    if (holder !== undefined && holder !== owner) throw new TypeError(`the token is for ${holder}, and the position for ${owner}`);
+    this.token = token;
   }
 
   /** A position with inputs in it is a record, even if it has never been served. */
@@ -879,6 +890,18 @@ export class Session {
   private control(message: object): void {
     this.socket?.send(JSON.stringify(message));
   }
+}
+
+/** The client and session that a token names, which are the same in its renewals. The terminal refuses a token that names none. */
+export function holderOf(token: string): string | undefined {
+  const [, client, session] = /c(\d+)\.n[0-9a-f]+\.x([0-9a-f]{32})\.client\.statite/.exec(tokenBytes(token)) ?? [];
+  return session && `client ${client} of session ${session}`;
+}
+
+/** One character for each byte. */
+export function tokenBytes(token: string): string {
+  const digits = /statite1\.((?:[\w-]{4})*)/.exec(token)?.[1] ?? "";
+  return atob(digits.replace(/-/g, "+").replace(/_/g, "/"));
 }
 
 /** Tests a station with a plain request. */

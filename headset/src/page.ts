@@ -1,7 +1,7 @@
 // The page that stands in for a headset. The technician sends telemetry and frames; the expert watches
 // them and points. Both are clients of one session, and all that passes between them goes through its app.
 
-import { type Handlers, type Position, Session } from "./client.js";
+import { type Handlers, type Position, Session, holderOf, tokenBytes } from "./client.js";
 import { Kind, Note, type Output, parse, shared, telemetry } from "./maintenance.js";
 import type { FromPainter, ToPainter } from "./painter.js";
 import { LatencyChart, element, log, setStatus, write } from "./panel.js";
@@ -19,6 +19,8 @@ const address = new URLSearchParams(location.hash.slice(1));
 const token = address.get("token");
 const isExpert = address.get("role") === "expert";
 
+type StoredPosition = Omit<Position, "unacknowledged"> & { unacknowledged: string[] };
+
 class Headset {
   private readonly session: Session;
   private readonly painter = new Worker("painter.js", { type: "module" });
@@ -29,13 +31,14 @@ class Headset {
   private client: number | undefined;
   private host: number | undefined;
   private connected = true;
+  private isOutOfStep = false;
   private expertSeenAt = -Infinity;
 
   constructor(token: string) {
     const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
     this.session = new Session(url, token, this.handlers(), takePosition(token));
     // Only once: a page that returns from the browser's cache is hidden again as it reloads, when its position may be old.
-    addEventListener("pagehide", () => keepPosition(token, this.session), { once: true });
+    addEventListener("pagehide", () => this.isOutOfStep || keepPosition(token, this.session), { once: true });
     addEventListener("pageshow", (event) => event.persisted && location.reload());
 
     if (isExpert) {
@@ -76,6 +79,7 @@ class Headset {
       },
       congested: (congested) => (congested ? setStatus("waiting", "Congested") : setStatus("good", "Live")),
       refused: ({ reason, message, saved_through, can_reopen }) => {
+        this.isOutOfStep = reason === "out_of_step";
         const reopens = reason === "suspended" ? "An operator can resume it." : "It will reopen by itself.";
         const outlook = can_reopen ? reopens : "It cannot reopen for this client.";
         const detail = `Refused: ${message}. Inputs are known to be saved through number ${saved_through}. ${outlook}`;
@@ -152,6 +156,7 @@ class Headset {
 /** A reload carries on as the same client, so it needs the numbers and inputs that the last page had. */
 function keepPosition(token: string, session: Session): void {
   const [wasTurnedAway, position] = [session.isClosed, session.close()];
+  if (!position.holder) return;
   // Of two tabs with the same token, the one that is not served must leave the other's position alone.
   if ((wasTurnedAway || !position.served) && localStorage.getItem(storageKey(token)) !== null) return;
   const unacknowledged = position.unacknowledged.map((input) => btoa(String.fromCharCode(...input)));
@@ -160,15 +165,28 @@ function keepPosition(token: string, session: Session): void {
 
 /** It is removed, because after a crash an old position would reuse numbers for other inputs. */
 function takePosition(token: string): Position | undefined {
-  const kept = JSON.parse(localStorage.getItem(storageKey(token)) ?? "null");
-  localStorage.removeItem(storageKey(token));
+  const kept = takeStored(storageKey(token)) ?? takeEarlierPosition(token);
   const decode = (text: string) => Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
   return kept ? { ...kept, unacknowledged: kept.unacknowledged.map(decode) } : undefined;
 }
 
-/** A token ends in its certificate's signature, which is unique and no secret. */
+/**
+ * Earlier releases stored it under the token's end, which all of the API's tokens share. Such a position may be another
+ * client's, and the session can tell that only from acknowledged inputs.
+ */
+function takeEarlierPosition(token: string): StoredPosition | null {
+  const kept = takeStored(`statite ${token.slice(-40)}`);
+  return tokenBytes(token).includes("api.statite") && !kept?.acknowledged ? null : kept;
+}
+
+function takeStored(key: string): StoredPosition | null {
+  const kept = JSON.parse(localStorage.getItem(key) ?? "null");
+  localStorage.removeItem(key);
+  return kept;
+}
+
 function storageKey(token: string): string {
-  return `statite ${token.slice(-40)}`;
+  return `statite ${holderOf(token)}`;
 }
 
 addEventListener("hashchange", () => location.reload());

@@ -272,6 +272,22 @@ def renews_its_token(site: Site) -> None:
 
 
 @check(15)
+def keeps_its_position_from_other_tokens(site: Site) -> None:
+    """It has never reached a station, so nothing but its first token says whose its waiting input is."""
+    other = site.cluster.create("other", apps.echo())
+    site.radios[0].fade()
+    client = site.start()
+    client.send(b"mine")
+    client.tell("restart", site.cluster.token(other))
+    client.tell("restart", site.cluster.token(site.session, 1))
+    client.must(lambda: len(client.said("declined")) == 2, "decline another session's token and another client's", 10)
+    client.tell("restart", site.cluster.token(site.session))
+    site.radios[0].is_faded = False
+    client.must_catch_up()
+    demand(len(client.said("declined")) == 2, "it declined a renewed token of its own")
+
+
+@check(15)
 def ends_when_it_is_told_to(site: Site) -> None:
     stranger = site.start(token='not "a" token')
     stranger.must(lambda: stranger.said("ended") == [["bad_token"]], "report a bad token")

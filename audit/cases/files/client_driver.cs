@@ -28,6 +28,20 @@ static class Driver
         return opened;
     }
 
+    static void Restart(string addresses, string token, string tried)
+    {
+        byte[] stored = session.Close().ToBytes();
+        try
+        {
+            session = Open(addresses, tried, Position.FromBytes(stored), false);
+        }
+        catch (ArgumentException)
+        {
+            Say("declined");
+            session = Open(addresses, token, Position.FromBytes(stored), false);
+        }
+    }
+
     static void Main(string[] arguments)
     {
         var lines = new BlockingCollection<string>();
@@ -47,7 +61,7 @@ static class Driver
                 if (session.IsClosed) continue;
                 if (words[0] == "send") Say("sent", session.Send(Convert.FromBase64String(words[1])));
                 if (words[0] == "renew") session.Renew(token = words[1]);
-                if (words[0] == "restart") session = Open(addresses, token, Position.FromBytes(session.Close().ToBytes()), false);
+                if (words[0] == "restart") Restart(addresses, token, words.ElementAtOrDefault(1) ?? token);
                 if (words[0] != "live") continue;
                 var lifetime = TimeSpan.FromMilliseconds(int.Parse(words[1]));
                 session.SendLive(words.Skip(4).Select(Convert.FromBase64String), lifetime, int.Parse(words[2]), words[3] == "1");

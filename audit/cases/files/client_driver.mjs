@@ -19,15 +19,25 @@ const handlers = {
 };
 const [addresses, firstToken, mode] = process.argv.slice(2);
 let token = firstToken;
-const open = (position, afresh) => new Session(addresses.split(","), token, handlers, position, { tracks: [0, 1], afresh });
+const open = (position, afresh, own = token) => new Session(addresses.split(","), own, handlers, position, { tracks: [0, 1], afresh });
 let session = open(undefined, mode === "afresh");
+
+function restart(tried) {
+  const stored = JSON.stringify(session.close());
+  try {
+    session = open(JSON.parse(stored), false, tried);
+  } catch {
+    say("declined");
+    session = open(JSON.parse(stored), false);
+  }
+}
 
 for await (const line of createInterface({ input: process.stdin })) {
   const [command, ...words] = line.split(" ");
   if (session.isClosed) continue;
   if (command === "send") say("sent", session.send(bytes(words[0])));
   if (command === "renew") session.renew((token = words[0]));
-  if (command === "restart") session = open(JSON.parse(JSON.stringify(session.close())), false);
+  if (command === "restart") restart(words[0] ?? token);
   if (command === "live") {
     session.sendLive(words.slice(3).map(bytes), { lifetimeMs: Number(words[0]), track: Number(words[1]), dependent: words[2] === "1" });
   }
