@@ -117,6 +117,35 @@ test("a second tab that is refused leaves the first one's position alone", { tim
   await carriesOn(first, 10);
 });
 
+test("a renewed token carries on as the same client", { timeout: 120_000 }, async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  const page = await (await launch(t)).newPage();
+  for (const token of [await cluster.token(0), await cluster.token(0)]) {
+    await page.goto(`${cluster.address}#token=${token}`);
+    await carriesOn(page, 10);
+    await page.goto(`${cluster.address}style.css`);
+  }
+});
+
+test("a position that an earlier release's page has stored is taken up", { timeout: 120_000 }, async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  const [page, token] = [await (await launch(t)).newPage(), await cluster.token(0)];
+  await page.goto(`${cluster.address}#token=${token}`);
+  await carriesOn(page, 10);
+  await page.goto(`${cluster.address}style.css`);
+  await page.evaluate((end) => {
+    const position = JSON.parse(localStorage.getItem(localStorage.key(0)));
+    localStorage.clear();
+    localStorage.setItem(`statite ${end}`, JSON.stringify({ ...position, holder: undefined }));
+  }, token.slice(-40));
+  await page.goto(`${cluster.address}#token=${token}`);
+  await carriesOn(page, 10);
+});
+
 test("a tab that returns from the browser's cache takes the position that another has left since", { timeout: 120_000 }, async (t) => {
   const cluster = new Cluster();
   t.after(() => cluster.stop());

@@ -30,3 +30,8 @@ A host on an old disk can likewise lack a mark, which matters only until the rev
 ## A second reading
 A model that had not written the argument found no rule for what is left. Whatever the first command stores is on hosts and a station that the second cannot reach, and revocations cannot be undone when the two meet.
 The first could refuse, but it cannot tell a partition from a sky that never gives a majority. It exits with 1, and the second operator has given up the records, so nothing confirmed is lost. This belongs in the fault model.
+
+## The rest of it
+That reading was wrong about the cost of refusing. No revocation is confirmed without a majority anyway, so a minority gains nothing by making one.
+`revoke station` now needs a majority even if the other station answers, which deletes two of the four lists in `OtherStations`. `relying_on_a_station_that_then_stops` shows the history above.
+The unit test's first assertion is reversed, since it demanded the old rule. A mark that is only on one old disk can still be missed. The site then refuses until `add-stations`, and nothing is lost.

@@ -42,6 +42,24 @@ def through_hosts_that_are_no_majority():
     demand(first.status == 2 and "majority" in first.text, f"the first command exited with {first.status}: {first.text}")
 
 
+@case("O1607", seconds=30)
+def relying_on_a_station_that_then_stops():
+    """The first operator reaches one host and both stations, and the second only the other hosts."""
+    cluster = Cluster()
+    cluster.serve("job", apps.notes())
+    stations, other = cluster.stations, changes.other_operator(cluster, "other")
+    cluster.kill(1, 2)
+    cluster.attempt("cluster", "revoke", "station", "farm/1", "--discard-records")
+    stations.kill(*stations.names)
+    cluster.kill(0)
+    cluster.start(1, 2)
+    cluster.attempt("cluster", "revoke", "station", "farm/2", "--will-never-run", "--discard-records", file=other)
+    cluster.start(0)
+    changes.wait_for_version(cluster, 2)
+    cluster.operate("cluster", "apply", file=other)
+    demand(stations.states(), "the site has no station left")
+
+
 @case("O1607")
 def control():
     revoke_both(at_once=False)

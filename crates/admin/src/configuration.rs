@@ -8,6 +8,8 @@ use statite_cluster::{
 };
 use statite_net::{CellId, Certificate, Endpoint, HostAddress, ProcessId, StationId};
 
+use statite_protocol::SiteName;
+
 use super::{
     Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, StationInfo, Survey, done,
 };
@@ -85,6 +87,22 @@ impl Operator {
         let mut infos = self.info_of_stations(&stations).into_iter();
         stations.retain(|_| !matches!(infos.next(), Some(Ok(info)) if !info.stamp.may_lack(&own)));
         stations
+    }
+
+    /// The sites, or the one site, at which no station shows the operator's version.
+    pub fn sites_lacking_configuration(&mut self, only: Option<SiteName>) -> BTreeSet<SiteName> {
+        let own = self.cluster.configuration.stamp;
+        let is_concerned = |it: &StationId| {
+            only.is_none_or(|site| site == it.site) && self.cluster.sky.site_named(&it.site).is_some()
+        };
+        let stations = Vec::from_iter(self.cluster.file.stations().filter(is_concerned));
+        let mut sites = BTreeSet::from_iter(stations.iter().map(|it| it.site));
+        for (station, info) in stations.iter().zip(self.info_of_stations(&stations)) {
+            if info.is_ok_and(|it| !it.stamp.may_lack(&own)) {
+                sites.remove(&station.site);
+            }
+        }
+        sites
     }
 
     /// Whether `hosts` may have only one host in common with another majority, so that stations must cover for its disk.

@@ -42,11 +42,10 @@ pub struct MarksOnHosts {
 /// The other stations of a site, as a command that revokes one sees them.
 #[derive(Debug, Default, PartialEq)]
 pub struct OtherStations {
-    pub leaving: Vec<StationId>,
-    pub staying_and_answering: Vec<StationId>,
-    pub staying_and_silent: Vec<StationId>,
-    /// Silent, and too few hosts have answered to tell whether they are leaving.
-    pub unknown: Vec<StationId>,
+    leaving: Vec<StationId>,
+    staying_and_answering: Vec<StationId>,
+    /// Only a majority of the hosts can tell, since a rival may revoke even a station that has just answered.
+    is_any_staying: bool,
 }
 
 impl OtherStations {
@@ -54,20 +53,18 @@ impl OtherStations {
     fn sort(answers: impl IntoIterator<Item = (StationId, Option<bool>)>, marks: &MarksOnHosts) -> Self {
         let mut others = Self::default();
         for (station, answer) in answers {
-            let list = match answer {
-                _ if marks.leaving.contains(&station) => &mut others.leaving,
-                Some(true) => &mut others.leaving,
-                Some(false) => &mut others.staying_and_answering,
-                None if marks.are_a_majority => &mut others.staying_and_silent,
-                None => &mut others.unknown,
-            };
-            list.push(station);
+            if answer == Some(true) || marks.leaving.contains(&station) {
+                others.leaving.push(station);
+            } else {
+                others.staying_and_answering.extend(answer.map(|_| station));
+                others.is_any_staying = marks.are_a_majority;
+            }
         }
         others
     }
 
     pub fn is_any_staying(&self) -> bool {
-        !self.staying_and_answering.is_empty() || !self.staying_and_silent.is_empty()
+        self.is_any_staying
     }
 }
 
@@ -126,15 +123,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_station_stays_only_if_no_mark_is_seen_and_itself_or_a_majority_was_asked() {
+    fn a_station_stays_only_if_no_mark_is_seen_and_a_majority_was_asked() {
         let other: StationId = "farm/2".parse().unwrap();
         let stays = |answer, are_a_majority, is_marked_on_a_host: bool| {
             let leaving = is_marked_on_a_host.then_some(other).into_iter().collect();
             let marks = MarksOnHosts { hosts: Vec::new(), are_a_majority, leaving };
             OtherStations::sort([(other, answer)], &marks).is_any_staying()
         };
-        assert!(stays(Some(false), false, false) && stays(None, true, false));
+        assert!(!stays(Some(false), false, false));
+        assert!(stays(Some(false), true, false) && stays(None, true, false));
         assert!(!stays(None, false, false) && !stays(Some(true), true, false));
-        assert!(!stays(None, true, true) && !stays(Some(false), false, true));
+        assert!(!stays(None, true, true) && !stays(Some(false), true, true));
     }
 }

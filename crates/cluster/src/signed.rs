@@ -32,7 +32,7 @@ pub enum Unusable {
          here; give this host the cluster file, and send SIGHUP"
     )]
     KeyInDoubt,
-    #[error("another operator has changed the sky or the addresses since this change was checked")]
+    #[error("another operator has changed the cluster since this change was checked")]
     RivalLayout,
     #[error(transparent)]
     Unspoken(#[from] crate::Unspoken),

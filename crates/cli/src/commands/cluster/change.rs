@@ -9,6 +9,7 @@ use serde_json::json;
 use statite_admin::{Operator, OperatorError, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, replace_file};
 use statite_net::{Authority, ClusterKey, Plane, ProcessId, Rejection};
+use statite_sky::SiteName;
 
 use super::difference::differences;
 use super::layout_change::{LayoutChange, RIVAL};
@@ -39,6 +40,8 @@ pub struct Change<'a> {
     pub layout_change: LayoutChange,
     /// For a retirement without a majority, which gives up on the hosts that are silent.
     pub drops_former_hosts: bool,
+    /// For a change that is safe only as it was checked. In the cluster file, any later command would deliver it.
+    pub is_saved_only_if_taken: bool,
 }
 
 /// Who has the new version.
@@ -75,6 +78,7 @@ impl<'a> Change<'a> {
             to_record: None,
             layout_change: LayoutChange::default(),
             drops_former_hosts: false,
+            is_saved_only_if_taken: false,
         })
     }
 
@@ -295,21 +299,19 @@ impl<'a> Change<'a> {
         old.learn(std::slice::from_ref(&signed)).into_diagnostic()?;
         let path = self.out.cluster_path();
         let unchanged = fs::read(path).into_diagnostic()?;
-        if self.updates_cluster_file {
-            let sign = |kept| {
-                Signed::with_quorum(
-                    &kept,
-                    self.local.layout_origin_for(&kept),
-                    &self.local.quorum(),
-                    &self.key,
-                )
-            };
-            kept.map_or_else(|| signed.clone(), sign).save(path, &old.file).into_diagnostic()?;
-            self.local = Configuration::load(path).into_diagnostic()?;
+        let sign = |kept| {
+            Signed::with_quorum(&kept, self.local.layout_origin_for(&kept), &self.local.quorum(), &self.key)
+        };
+        let kept = kept.map_or_else(|| signed.clone(), sign);
+        if !self.is_saved_only_if_taken {
+            self.save(&kept, &old.file)?;
         }
 
         let new = old.newest();
         let mut told = self.publish_change(&old, &new);
+        if self.is_saved_only_if_taken && !takers(&told).is_empty() {
+            self.save(&kept, &old.file)?;
+        }
         let (declined, doubt) = (declining(&told), self.conclude(&new.configuration, &quorum, &told));
         if !declined.is_empty() {
             if told.iter().all(|(_, result)| result.is_err()) {
@@ -344,6 +346,14 @@ impl<'a> Change<'a> {
             );
         }
         Ok(outcome)
+    }
+
+    fn save(&mut self, signed: &Signed, local_settings: &ClusterFile) -> Result<()> {
+        if self.updates_cluster_file {
+            signed.save(self.out.cluster_path(), local_settings).into_diagnostic()?;
+            self.local = Configuration::load(self.out.cluster_path()).into_diagnostic()?;
+        }
+        Ok(())
     }
 
     /// Sends it to the old addresses first, so that removed hosts get it too. A host that has moved may be at either
@@ -478,6 +488,21 @@ impl Outcome {
             self.problems.push(format!(
                 "it is not confirmed: only a bare majority of the hosts has it, and these stations do not show it: {}. Run \
                  the command again when they or one more host answers",
+                list(lacking)
+            ));
+        }
+    }
+
+    /// For a revoked client. Its crew may be among the silent hosts, which then hear of it from the site's stations.
+    pub fn require_a_station(&mut self, operator: &mut Operator, site: Option<SiteName>) {
+        if self.is_success()
+            && !(self.silent.is_empty() && self.host_faults.is_empty())
+            && let lacking = operator.sites_lacking_configuration(site)
+            && !lacking.is_empty()
+        {
+            self.problems.push(format!(
+                "it is not confirmed: the session may be on hosts that lack it, and no station of {} has it. Run the \
+                 command again when they or a station answer",
                 list(lacking)
             ));
         }

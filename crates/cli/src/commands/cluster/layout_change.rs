@@ -1,4 +1,4 @@
-//! The steps that come before a change of the sky or the addresses is sent to any host.
+//! The steps that come before a change of the layout is sent to any host.
 
 use std::time::Instant;
 
@@ -11,7 +11,7 @@ use crate::output::list;
 
 /// How many numbers a change tries to reserve. Only a rival that is under way takes the second.
 const RESERVATIONS: usize = 3;
-pub const RIVAL: &str = "nothing was changed, because another operator has just changed the sky or the addresses, or is \
+pub const RIVAL: &str = "nothing was changed, because another operator has just changed the cluster, or is \
                          about to. Run `statite cluster pull --force`, and make the change again";
 pub const MAJORITY_ADVICE: &str = "Try again when a majority answers. If the others are lost for good, or the sky keeps \
                                    them out of reach, --without-majority makes the change without confirming it";

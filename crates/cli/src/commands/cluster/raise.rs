@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use miette::{Result, ensure};
+use miette::{Result, bail, ensure};
 use statite_admin::{Build, Operator, OperatorError};
 use statite_cluster::spoken_versions;
-use statite_net::{Rejection, StationId};
+use statite_net::{ProcessId, Rejection, StationId};
 use statite_protocol::ProtocolVersion;
 
 use super::change::Change;
@@ -30,6 +30,7 @@ pub struct Args {
 struct Unready {
     outdated: Vec<String>,
     silent: Vec<String>,
+    answering_hosts: Vec<ProcessId>,
 }
 
 pub fn run(out: &OperatorArgs, key: Option<&Path>, args: Args) -> Result<ExitCode> {
@@ -42,7 +43,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, args: Args) -> Result<ExitCod
     let mut outcome = if current == version {
         change.repeat()
     } else {
-        let Unready { outdated, silent } = Unready::ask(&mut change.operator, version);
+        let Unready { outdated, silent, answering_hosts } = Unready::ask(&mut change.operator, version);
         ensure!(
             outdated.is_empty(),
             "nothing was changed, because these do not speak protocol version {version}: {}. Upgrade them first",
@@ -54,6 +55,10 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, args: Args) -> Result<ExitCod
              give --without-silent",
             list(silent)
         );
+        if let Err(few) = change.operator.check_majority(&change.operator.quorum(), &answering_hosts) {
+            bail!("nothing was changed, because {few} answer. Try again when a majority answers");
+        }
+        change.is_saved_only_if_taken = true;
         change.amend(|file| file.protocol = version)?
     };
     outcome.require_majority(&change.operator);
@@ -76,6 +81,7 @@ impl Unready {
         let mut hosts = cluster.file.book.processes();
         hosts.retain(|&it| cluster.file.is_usable(it));
         for (host, info) in hosts.iter().zip(operator.info_of(&hosts)) {
+            unready.answering_hosts.extend(info.is_ok().then_some(host));
             unready.add(host.to_string(), info.map(|it| it.build), version);
         }
         let is_in_use = |it: &StationId| cluster.sky.site_named(&it.site).is_some();

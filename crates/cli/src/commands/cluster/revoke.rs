@@ -9,13 +9,12 @@ use miette::{IntoDiagnostic, Result, bail, ensure};
 use statite_admin::{Departure, MarksOnHosts, Operator};
 use statite_cluster::{Cluster, Revoked, RevokedClient};
 use statite_net::{Fingerprint, ProcessId, StationId, Trust};
-use statite_protocol::{ClientId, HostId, SessionId};
+use statite_protocol::{ClientId, HostId, SessionId, SiteName};
 
 use super::change::Change;
 use crate::cluster_files::read_credential;
 use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
-use crate::output::list;
 
 const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const DIALLING_TIME: Duration = Duration::from_secs(3);
@@ -63,7 +62,7 @@ pub struct StationArgs {
 pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<ExitCode> {
     let mut change = Change::begin_with_layout_kept(out, key)?;
     let (mut revoked, mut barred, mut discards_at) = (Revoked::default(), None, None);
-    let mut heard_stations = BTreeSet::new();
+    let (mut heard_stations, mut site_of_token) = (BTreeSet::new(), None);
     match target {
         Target::Client { session, number } => {
             let session = session.parse().or_else(|_| change.operator.find(&session).map(|it| it.id()));
@@ -91,7 +90,7 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
             discards_at = args.discard_records.then_some(station.site);
         }
         Target::Credential { file_or_fingerprint: it } => {
-            revoked.credentials = fingerprints(&it, &change.current().trust())?
+            (revoked.credentials, site_of_token) = fingerprints(&it, &change.current().trust())?
         }
     }
     // While a key is being replaced, the old key alone may have signed it, so it is always signed again.
@@ -108,9 +107,13 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
         change.operator.discard_lost_records(site);
     }
 
+    let is_logged = barred.map(|(session, client)| await_logging(&mut change.operator, session, client));
+    if is_logged == Some(false) || site_of_token.is_some() {
+        outcome.require_a_station(&mut change.operator, site_of_token);
+    }
+
     let (mut json, mut text) = (outcome.json(), outcome.text());
-    if let Some((session, client)) = barred {
-        let is_logged = await_logging(&mut change.operator, session, client);
+    if let Some(is_logged) = is_logged {
         json["logged"] = is_logged.into();
         text += if is_logged {
             "\nThe session has logged it"
@@ -172,11 +175,9 @@ fn ensure_station_may_go(operator: &mut Operator, hosts: &[ProcessId], args: &St
     unmark(operator);
     operator.unmark_on_hosts(hosts, station, mark);
     ensure!(
-        others.unknown.is_empty(),
-        "nothing was changed, because only a majority of the hosts could tell whether these silent stations are being \
-         revoked too: {}. Try again when one of them or a majority answers. To shut {station} out at once, revoke its \
-         credential",
-        list(&others.unknown)
+        marks.are_a_majority,
+        "nothing was changed, because only a majority of the hosts could tell whether the site's other stations are being \
+         revoked too. Try again when a majority answers. To shut {station} out at once, revoke its credential"
     );
     bail!(
         "nothing was changed, because the station that would be left without {station} is being revoked too, or has \
@@ -198,16 +199,18 @@ fn ensure_host_exists(operator: &Operator, host: HostId) -> Result<()> {
     Ok(())
 }
 
-fn fingerprints(text: &str, trust: &Trust) -> Result<BTreeSet<Fingerprint>> {
+/// Also returns a token's site.
+fn fingerprints(text: &str, trust: &Trust) -> Result<(BTreeSet<Fingerprint>, Option<SiteName>)> {
     if let Ok(fingerprint) = text.parse() {
-        return Ok([fingerprint].into());
+        return Ok(([fingerprint].into(), None));
     }
     let credential = read_credential(Path::new(text))?;
     let own = credential.certificate().fingerprint;
     // A repeat must spare the replacement. But an earlier release's revocation has left that release's renewals working.
     let is_repeat = trust.has_revoked(credential.certificate());
     let of_renewals = if is_repeat { Fingerprint::of_earlier_tokens } else { Fingerprint::of_tokens };
-    Ok(credential.grant().map(|it| of_renewals(it, &trust.revoked_keys)).into_iter().chain([own]).collect())
+    let renewals = credential.grant().map(|it| of_renewals(it, &trust.revoked_keys));
+    Ok((renewals.into_iter().chain([own]).collect(), credential.grant().map(|it| it.site)))
 }
 
 pub fn await_logging(operator: &mut Operator, session: SessionId, client: ClientId) -> bool {
