@@ -25,26 +25,29 @@ namespace Statite
             /// <summary>The track with the fewest sent goes next.</summary>
             public long WaitingBytes, SentBytes;
             /// <summary>The last input to stop waiting was dropped.</summary>
-            bool hasGap;
+            public bool HasGap;
 
             public Input Next => Begun ?? (Waiting.Count > 0 ? Waiting.Peek() : null);
 
             public bool StartsWithUseless(long now) =>
-                Waiting.Count > 0 && (now > Waiting.Peek().StaleAfter || (Waiting.Peek().IsDependent && hasGap));
+                Waiting.Count > 0 && (now > Waiting.Peek().StaleAfter || (Waiting.Peek().IsDependent && HasGap));
 
             public Input TakeWaiting(bool isDropped)
             {
                 WaitingBytes -= Waiting.Peek().Bytes;
-                hasGap = isDropped;
+                HasGap = isDropped;
                 return Waiting.Dequeue();
             }
         }
 
-        readonly Track[] tracks = Enumerable.Range(0, Wire.Tracks).Select(_ => new Track()).ToArray();
+        readonly Track[] tracks;
         readonly Pacing small = new Pacing(32 << 10, 100), large = new Pacing(16 << 10, 1);
         /// <summary>What the last track to go had sent. One that has been idle starts from there.</summary>
         long round;
         long lastTicket;
+
+        /// <summary>A client that carries on from another cannot know whether that dropped its last input.</summary>
+        public LiveInputs(bool carriesOn) => tracks = Enumerable.Range(0, Wire.Tracks).Select(_ => new Track { HasGap = carriesOn }).ToArray();
 
         /// <summary>Each ticket with the number of its last part, or with 0 if it has been dropped.</summary>
         public readonly Queue<(long Ticket, long Input)> Outcomes = new Queue<(long, long)>();

@@ -24,6 +24,8 @@ namespace Statite
         internal readonly long[] Transients = new long[Wire.Tracks];
         /// <summary>The Unix time in milliseconds since which inputs have waited without service, or 0.</summary>
         internal long UnservedSince;
+        /// <summary>How long they had waited at the close.</summary>
+        internal long UnservedMs;
 
         internal Position() { }
 
@@ -33,6 +35,7 @@ namespace Statite
             var writer = new BinaryWriter(bytes);
             writer.Write(Version);
             writer.Write(Holder ?? "");
+            writer.Write(UnservedMs);
             writer.Write(IsServed);
             foreach (long number in new[] { Acknowledged, Outputs, UnservedSince }.Concat(Transients)) writer.Write(number);
             writer.Write(Digest);
@@ -58,8 +61,14 @@ namespace Statite
             int version = length >= 4 && Checksum(bytes, length).SequenceEqual(bytes.Skip(length)) ? reader.ReadInt32() : 0;
             if (version < 1 || version > Version)
                 throw new InvalidDataException("the stored position is damaged, or of a later version; join afresh");
-            string holder = version == 1 ? "" : reader.ReadString();
-            var position = new Position { Holder = holder == "" ? null : holder, IsServed = reader.ReadBoolean() };
+            var position = new Position();
+            if (version > 1)
+            {
+                string holder = reader.ReadString();
+                position.Holder = holder == "" ? null : holder;
+                position.UnservedMs = reader.ReadInt64();
+            }
+            position.IsServed = reader.ReadBoolean();
             position.Acknowledged = reader.ReadInt64();
             position.Outputs = reader.ReadInt64();
             position.UnservedSince = reader.ReadInt64();

@@ -28,7 +28,7 @@ namespace Statite
         const int FramesInAnUpdate = 4096;
 
         readonly Clock clock = new Clock();
-        readonly LiveInputs live = new LiveInputs();
+        readonly LiveInputs live;
         readonly Stations stations;
         readonly Position position;
         readonly int[] tracks;
@@ -58,11 +58,12 @@ namespace Statite
             this.position = position ?? new Position();
             TakeToken(token);
             mayJoinAfresh = afresh;
+            live = new LiveInputs(carriesOn: position != null || afresh);
             keptBytes = this.position.Unacknowledged.Sum(it => (long)Wire.Cost(it));
             stations = new Stations(uris, OnLeft);
             long unserved = UnixTime - this.position.UnservedSince;
-            // After this long the wait was for the program, and says nothing of the hosts.
-            if (unserved < 2 * Stations.SilenceMs) BeginWait(-Math.Max(unserved, 0));
+            // The time in which no client ran says nothing of the hosts. After this long, nor does the wait before it.
+            if (unserved < 2 * Stations.SilenceMs) BeginWait(-this.position.UnservedMs);
         }
 
         /// <summary>The session serves this client, for the first time or after a refusal or a lost terminal.</summary>
@@ -144,7 +145,8 @@ namespace Statite
             now = clock.Tick();
             stations.HangUp();
             for (byte[] part; (part = live.TakeRest(clock.Real, NextInput)) != null;) Keep(part);
-            position.UnservedSince = isRefused || Pending == 0 ? 0 : UnixTime - (now - (unservedSince ?? waitingSince));
+            position.UnservedMs = now - (unservedSince ?? waitingSince);
+            position.UnservedSince = isRefused || Pending == 0 ? 0 : UnixTime - position.UnservedMs;
             return position;
         }
 
@@ -288,6 +290,7 @@ namespace Statite
 
         void OnService()
         {
+            if (stations.Current?.AwaitsReopened == true) return;
             isRefused = false;
             Serving?.Invoke();
         }
@@ -345,7 +348,7 @@ namespace Statite
                     OnRefused(link, message);
                     break;
                 case "reopened":
-                    link.IsRefused = false;
+                    link.IsRefused = link.AwaitsReopened = false;
                     OnService();
                     break;
                 case "error":
@@ -360,7 +363,7 @@ namespace Statite
             position.Seal = message.Text("seal");
             link.IsRefused = false;
             if (link.Stage == Stage.Opening) link.Stage = Stage.Served;
-            if (Pending == 0) unservedSince = null;
+            if (Pending == 0 || isRefused) unservedSince = null;
             if (link.Standing != null) TakeStanding(link);
             if (message.Number("term") > term)
             {
@@ -430,7 +433,7 @@ namespace Statite
                 Reason = message.Text("reason"), Message = message.Text("message"),
                 SavedThrough = message.Number("saved_through"), CanReopen = message.Flag("can_reopen"),
             };
-            isRefused = true;
+            isRefused = link.AwaitsReopened = true;
             unservedSince = null;
             link.IsRefused = refusal.Reason == "unreachable" || refusal.Reason == "no_host_in_range";
             if (!refusal.CanReopen) Close();

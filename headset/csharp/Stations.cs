@@ -19,6 +19,8 @@ namespace Statite
         public bool HasSentOpen;
         /// <summary>The station has said that it cannot reach the session.</summary>
         public bool IsRefused;
+        /// <summary>It has refused for any reason. Only its <c>reopened</c> ends that, since a session that serves nobody still moves.</summary>
+        public bool AwaitsReopened;
         /// <summary>Since when the station has had no answer from a host, if that is too long.</summary>
         public long? CutOffSince;
         /// <summary>Where a client that joins afresh is to carry on from. It counts once the client is served.</summary>

@@ -16,6 +16,8 @@ namespace Statite
 
         public static Message Parse(byte[] json)
         {
+            // The reader applies XML's rule against these two characters, unless they are escaped.
+            json = Encoding.UTF8.GetBytes(Encoding.UTF8.GetString(json).Replace("\uFFFE", @"\uFFFE").Replace("\uFFFF", @"\uFFFF"));
             var document = new XmlDocument { PreserveWhitespace = true };
             using (var reader = JsonReaderWriterFactory.CreateJsonReader(json, XmlDictionaryReaderQuotas.Max)) document.Load(reader);
             return new Message(document.DocumentElement);

@@ -86,11 +86,14 @@ class Pacing {
     }
 }
 class Track {
+    hasGap;
     begun;
     waiting = [];
     waitingBytes = 0;
-    hasGap = false;
     sentBytes = 0;
+    constructor(hasGap) {
+        this.hasGap = hasGap;
+    }
     get next() {
         return this.begun ?? this.waiting[0];
     }
@@ -106,17 +109,19 @@ class Track {
 }
 class LiveInputs {
     handlers;
+    carriesOn;
     tracks = [];
     lastTicket = 0;
     round = 0;
     pacing = { small: new Pacing(32 << 10, 100), large: new Pacing(16 << 10, 1) };
-    constructor(handlers) {
+    constructor(handlers, carriesOn) {
         this.handlers = handlers;
+        this.carriesOn = carriesOn;
     }
     add(parts, { lifetimeMs, track: number = 0, dependent = false }) {
         if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0))
             throw new RangeError("`lifetimeMs` must be a positive number");
-        const track = (this.tracks[checkedTrack(number)] ??= new Track());
+        const track = (this.tracks[checkedTrack(number)] ??= new Track(this.carriesOn));
         const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
         track.waiting.push(input);
         track.waitingBytes += input.bytes;
@@ -163,6 +168,7 @@ export class Session {
     handlers;
     options;
     live;
+    carriesOn;
     pieces = [];
     probedAt = 0;
     redials = 0;
@@ -198,6 +204,7 @@ export class Session {
     unservedSince;
     awaited = 0;
     isRefused = false;
+    awaitsReopened = false;
     isCongested = false;
     confirming = false;
     watchedAt = performance.now();
@@ -208,6 +215,7 @@ export class Session {
         this.handlers = handlers;
         this.options = options;
         options.tracks?.forEach(checkedTrack);
+        this.carriesOn = Boolean(position ?? options.afresh);
         this.urls = [url].flat();
         if (this.urls.length === 0)
             throw new RangeError("a session needs at least one address");
@@ -224,7 +232,7 @@ export class Session {
         this.keptBytes = cost(this.position.unacknowledged);
         const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
         if (unserved < 2 * REFUSE_MS)
-            this.beginWait(performance.now() - Math.max(unserved, 0));
+            this.beginWait(performance.now() - (position?.unservedMs ?? 0));
         this.watchdog = setInterval(() => this.watch(), WATCH_MS);
         this.connect();
     }
@@ -241,7 +249,7 @@ export class Session {
     sendLive(payload, options) {
         if (this.closed)
             throw new Error("the session is closed");
-        const ticket = (this.live ??= new LiveInputs(this.handlers)).add([payload].flat().map(checkedCopy), options);
+        const ticket = (this.live ??= new LiveInputs(this.handlers, this.carriesOn)).add([payload].flat().map(checkedCopy), options);
         this.pump();
         return ticket;
     }
@@ -265,6 +273,7 @@ export class Session {
             ;
         const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
         this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
+        this.position.unservedMs = since === undefined ? undefined : performance.now() - since;
         this.position.check = checksum(this.position);
         return this.position;
     }
@@ -424,6 +433,8 @@ export class Session {
         [this.unservedSince, this.awaited] = [since, this.position.acknowledged + this.pending];
     }
     onService() {
+        if (this.awaitsReopened)
+            return;
         this.isRefused = false;
         this.handlers.serving?.();
     }
@@ -479,7 +490,7 @@ export class Session {
         this.socket = this.cutOffSince = this.standing = undefined;
         [this.parts, this.pieces] = [[], []];
         this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
-        [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
+        [this.stage, this.awaitsMessage, this.awaitsReopened, this.isStationRefused] = ["opening", false, false, false];
     }
     leaveStation() {
         if (this.unservedSince === undefined)
@@ -520,7 +531,7 @@ export class Session {
                     this.term = message.term;
                     this.handlers.moved?.(message.host, message.term);
                 }
-                if (this.pending === 0)
+                if (this.pending === 0 || this.isRefused)
                     this.unservedSince = undefined;
                 return this.onService();
             case "acknowledged":
@@ -538,11 +549,11 @@ export class Session {
             case "refused":
                 if (!message.can_reopen)
                     this.close();
-                [this.isRefused, this.unservedSince] = [true, undefined];
+                [this.isRefused, this.awaitsReopened, this.unservedSince] = [true, true, undefined];
                 this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
                 return this.handlers.refused?.(message);
             case "reopened":
-                this.isStationRefused = false;
+                this.isStationRefused = this.awaitsReopened = false;
                 return this.onService();
             case "error":
                 if (message.code === "unavailable")

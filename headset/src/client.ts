@@ -155,6 +155,8 @@ export interface Position {
   transients?: Record<number, number>;
   /** The `Date.now()` since which inputs have waited without service, if they have. */
   unservedSince?: number;
+  /** How long they had waited at the close. */
+  unservedMs?: number;
 }
 
 type Control =
@@ -257,10 +259,11 @@ class Track {
   begun: LiveInput | undefined;
   readonly waiting: LiveInput[] = [];
   waitingBytes = 0;
-  /** The last input to leave `waiting` was dropped. */
-  private hasGap = false;
   /** The track with the lowest goes next. */
   sentBytes = 0;
+
+  /** `hasGap` says that the last input to leave `waiting` was dropped. */
+  constructor(private hasGap: boolean) {}
 
   get next(): LiveInput | undefined {
     return this.begun ?? this.waiting[0];
@@ -286,11 +289,15 @@ class LiveInputs {
   private round = 0;
   private readonly pacing = { small: new Pacing(32 << 10, 100), large: new Pacing(16 << 10, 1) };
 
-  constructor(private readonly handlers: Handlers) {}
+  /** A client that carries on from another cannot know whether that dropped its last input. */
+  constructor(
+    private readonly handlers: Handlers,
+    private readonly carriesOn: boolean,
+  ) {}
 
   add(parts: Uint8Array[], { lifetimeMs, track: number = 0, dependent = false }: LiveOptions): number {
     if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0)) throw new RangeError("`lifetimeMs` must be a positive number");
-    const track = (this.tracks[checkedTrack(number)] ??= new Track());
+    const track = (this.tracks[checkedTrack(number)] ??= new Track(this.carriesOn));
     const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
     track.waiting.push(input);
     track.waitingBytes += input.bytes;
@@ -336,6 +343,7 @@ class LiveInputs {
 
 export class Session {
   private live: LiveInputs | undefined;
+  private readonly carriesOn: boolean;
   /** By track, the pieces so far of the transient output that is arriving. */
   private pieces: Uint8Array[][] = [];
   /** When the link was last tested, and how many connections in a row have been given up because it worked. */
@@ -388,6 +396,8 @@ export class Session {
   /** The last input that was waiting then. Only its acknowledgement shows that the wait is over, and not an older one's. */
   private awaited = 0;
   private isRefused = false;
+  /** Only this connection's `reopened` ends such a refusal. A session that serves nobody still moves. */
+  private awaitsReopened = false;
   private isCongested = false;
   private confirming = false;
   private watchedAt = performance.now();
@@ -404,6 +414,7 @@ export class Session {
     private readonly options: Options = {},
   ) {
     options.tracks?.forEach(checkedTrack);
+    this.carriesOn = Boolean(position ?? options.afresh);
     this.urls = [url].flat();
     if (this.urls.length === 0) throw new RangeError("a session needs at least one address");
     // Otherwise a mistake in the second would show only when the first station fails.
@@ -418,8 +429,8 @@ export class Session {
     delete this.position.check;
     this.keptBytes = cost(this.position.unacknowledged);
     const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
-    // The earlier session closed before its refusal was due. So after this long, the wait was for the page, and says nothing of the hosts.
-    if (unserved < 2 * REFUSE_MS) this.beginWait(performance.now() - Math.max(unserved, 0));
+    // The time in which no client ran says nothing of the hosts. After this long, nor does the wait before it.
+    if (unserved < 2 * REFUSE_MS) this.beginWait(performance.now() - (position?.unservedMs ?? 0));
     this.watchdog = setInterval(() => this.watch(), WATCH_MS);
     this.connect();
   }
@@ -441,7 +452,7 @@ export class Session {
    */
   sendLive(payload: Uint8Array | readonly Uint8Array[], options: LiveOptions): number {
     if (this.closed) throw new Error("the session is closed");
-    const ticket = (this.live ??= new LiveInputs(this.handlers)).add([payload].flat().map(checkedCopy), options);
+    const ticket = (this.live ??= new LiveInputs(this.handlers, this.carriesOn)).add([payload].flat().map(checkedCopy), options);
     this.pump();
     return ticket;
   }
@@ -470,6 +481,7 @@ export class Session {
     while (this.keepLive(Infinity, () => true));
     const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
     this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
+    this.position.unservedMs = since === undefined ? undefined : performance.now() - since;
     this.position.check = checksum(this.position);
     return this.position;
   }
@@ -642,6 +654,7 @@ export class Session {
   }
 
   private onService(): void {
+    if (this.awaitsReopened) return;
     this.isRefused = false;
     this.handlers.serving?.();
   }
@@ -700,7 +713,7 @@ export class Session {
     this.socket = this.cutOffSince = this.standing = undefined;
     [this.parts, this.pieces] = [[], []];
     this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
-    [this.stage, this.awaitsMessage, this.isStationRefused] = ["opening", false, false];
+    [this.stage, this.awaitsMessage, this.awaitsReopened, this.isStationRefused] = ["opening", false, false, false];
   }
 
   private leaveStation(): void {
@@ -744,7 +757,7 @@ export class Session {
           this.term = message.term;
           this.handlers.moved?.(message.host, message.term);
         }
-        if (this.pending === 0) this.unservedSince = undefined;
+        if (this.pending === 0 || this.isRefused) this.unservedSince = undefined;
         return this.onService();
       case "acknowledged":
         return this.onAcknowledged(message.through);
@@ -760,11 +773,11 @@ export class Session {
         return this.setCongested(message.congested);
       case "refused":
         if (!message.can_reopen) this.close();
-        [this.isRefused, this.unservedSince] = [true, undefined];
+        [this.isRefused, this.awaitsReopened, this.unservedSince] = [true, true, undefined];
         this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
         return this.handlers.refused?.(message);
       case "reopened":
-        this.isStationRefused = false;
+        this.isStationRefused = this.awaitsReopened = false;
         return this.onService();
       case "error":
         if (message.code === "unavailable") return this.reconnect();

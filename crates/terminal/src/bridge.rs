@@ -9,6 +9,7 @@ use statite_client::{
     BindError, ClientEvent, ClientSettings, Credential, Driver, Hub, LocalStation, OfferError, OpenError,
     Options, Seq, Start,
 };
+use statite_protocol::wire::{Reason, Refusal};
 use statite_protocol::{Digest, MAX_PAYLOAD, SessionId, time_to_drain};
 use tungstenite::Message;
 
@@ -63,6 +64,8 @@ pub(crate) struct Bridge {
     transients: Option<Box<Transients>>,
     meter: Option<Meter>,
     warned: bool,
+    /// The last refusal that the headset was told, if it waits for an operator.
+    suspension: Option<Refusal>,
     heard_at: Instant,
     alive_at: Instant,
     /// Once the Close frame has been sent: until when its answer is awaited.
@@ -128,6 +131,7 @@ impl Bridge {
             output_parts,
             transients,
             warned: false,
+            suspension: None,
             heard_at: now,
             alive_at: now,
             closes_by: None,
@@ -297,7 +301,12 @@ impl Bridge {
             }
             ClientEvent::Moved { term, host } => {
                 self.registration.mark_served();
-                ToHeadset::Moved { term, host, seal: self.driver.seal().map(SealText) }.into()
+                self.write(ToHeadset::Moved { term, host, seal: self.driver.seal().map(SealText) }.into())?;
+                // A suspended session moves too, which a headset must not take for service.
+                match self.suspension.clone().filter(|it| self.driver.refusal() == Some(it)) {
+                    Some(refusal) => ToHeadset::from(refusal).into(),
+                    None => return self.ping_if_due(),
+                }
             }
             ClientEvent::Failed(failed) => {
                 ToHeadset::Failed { input: failed.number, message: failed.why, undone: failed.undone }.into()
@@ -308,7 +317,11 @@ impl Bridge {
             }
             ClientEvent::Acknowledged(through) => ToHeadset::Acknowledged { through }.into(),
             ClientEvent::Congested(congested) => ToHeadset::Congested { congested }.into(),
-            ClientEvent::Refused(refusal) => ToHeadset::from(refusal).into(),
+            ClientEvent::Refused(refusal) => {
+                let needs_operator = matches!(refusal.reason, Reason::Suspended(_) | Reason::Disputed { .. });
+                self.suspension = needs_operator.then(|| refusal.clone());
+                ToHeadset::from(refusal).into()
+            }
             ClientEvent::Reopened => ToHeadset::Reopened.into(),
             ClientEvent::Position { acknowledged, outputs, digest, missed } => {
                 (self.next_input, self.digest) = (acknowledged.next(), digest);
