@@ -186,3 +186,20 @@ def there_and_back_from_the_last_release() -> None:
 @case("upgrades", seconds=30, cores=1)
 def a_silent_host_of_the_last_release() -> None:
     leave_a_host_behind(6)
+
+
+@case("upgrades", seconds=20)
+def a_save_of_the_last_release() -> None:
+    need(os.path.exists(RELEASED), f"there is no {RELEASED}; run `.ci/run released`")
+    own, os.environ["STATITE"] = machine.statite(), RELEASED
+    earlier = Cluster()
+    _, client = earlier.serve("job", apps.notes())
+    for number in range(20):
+        count = apps.note_count(client.must_be_answered(apps.note(f"note {number}")))
+    earlier.operate("session", "close", "job", "--save", earlier.directory / "save")
+
+    os.environ["STATITE"] = own
+    cluster = Cluster()
+    cluster.operate("session", "restore", "job", "--from", earlier.directory / "save", "--original-will-never-run")
+    kept = apps.note_count(cluster.client("job").must_be_answered(apps.note("next"))) - 1
+    demand(kept == count, f"the restored session has {kept} of {count} notes")

@@ -93,19 +93,16 @@ fn an_edit_counts_only_where_it_was_made_and_only_until_the_next_version() {
 
 #[test]
 fn no_rival_or_later_version_lowers_the_protocol() {
-    let (key, seven) = (ClusterKey::generate(), statite_protocol::ProtocolVersion(7));
-    let files = [
-        ClusterFile { protocol: seven, ..version(&key, 2) },
-        revoking(8, version(&key, 2)),
-        version(&key, 3),
-    ];
+    let (key, next) = (ClusterKey::generate(), statite_protocol::ProtocolVersion(8));
+    let files =
+        [ClusterFile { protocol: next, ..version(&key, 2) }, revoking(8, version(&key, 2)), version(&key, 3)];
     let (first, signed) =
         (loaded(&version(&key, 1), &key, |text| text), files.map(|it| Signed::new(&it, &key)));
     let after =
         |order: &[usize]| order.iter().fold(first.clone(), |it, &at| it.merge(&signed[at..=at]).unwrap());
     let (all, unaware) = (after(&[0, 1, 2]), after(&[1, 2]));
     for order in [[0, 1, 2], [0, 2, 1], [1, 2, 0], [2, 0, 1]] {
-        assert_eq!((after(&order).file.protocol, after(&order).stamp), (seven, all.stamp));
+        assert_eq!((after(&order).file.protocol, after(&order).stamp), (next, all.stamp));
     }
     assert!(unaware.stamp.may_lack(&all.stamp) && !all.is_in_one_version());
     assert_eq!(unaware.merge(&all.offer()).unwrap().stamp, all.stamp);

@@ -62,8 +62,8 @@ pub fn whole<T: DeserializeOwned>(mut bytes: &[u8]) -> io::Result<T> {
 
 pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<T> {
     let value;
-    (value, *bytes) =
-        postcard::take_from_bytes(bytes).map_err(|it| invalid(format!("a record is malformed ({it})")))?;
+    (value, *bytes) = wire::since7::as_version(5, || postcard::take_from_bytes(bytes))
+        .map_err(|it| invalid(format!("a record is malformed ({it})")))?;
     Ok(value)
 }
 

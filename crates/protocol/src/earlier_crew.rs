@@ -66,7 +66,8 @@ mod tests {
         assert_eq!(Crew::decode(&entry).unwrap(), resumed);
         for version in [4, 5] {
             let earlier = [&[version], &entry[1..entry.len() - 2]].concat();
-            assert_eq!(Crew::decode(&earlier).unwrap(), reopened_crew());
+            let expected = Crew { version: crate::ProtocolVersion::FIRST, ..reopened_crew() };
+            assert_eq!(Crew::decode(&earlier).unwrap(), expected);
         }
     }
 }

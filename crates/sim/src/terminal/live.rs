@@ -18,6 +18,8 @@ use crate::{app, live};
 pub(super) struct Live {
     /// It has lost its record, and has yet to be given the session's.
     pub is_afresh: bool,
+    /// An earlier process was this client, and may have dropped its last input on any track.
+    carries_on: bool,
     /// The live inputs that have been neither sent whole nor dropped, by ticket.
     offered: BTreeMap<u64, Offered>,
     /// By track, the last live input that was begun or dropped, and whether it was dropped.
@@ -32,6 +34,10 @@ struct Offered {
 }
 
 impl Live {
+    pub fn of_next_process(&self) -> Self {
+        Self { is_afresh: self.is_afresh, carries_on: true, ..Self::default() }
+    }
+
     fn take(&mut self, ticket: u64) -> Checked<Offered> {
         let unknown = || Promise::LiveData.broken(format!("ticket {ticket} is reported twice"));
         self.offered.remove(&ticket).map_or_else(unknown, Ok)
@@ -40,7 +46,7 @@ impl Live {
     /// The input is begun or dropped. Returns whether it depends on one that was dropped.
     fn decide(&mut self, ticket: u64, input: &LiveInput, is_dropped: bool) -> Checked<bool> {
         let (before, was_dropped) =
-            self.last_input.insert(input.track, (ticket, is_dropped)).unwrap_or_default();
+            self.last_input.insert(input.track, (ticket, is_dropped)).unwrap_or((0, self.carries_on));
         ensure!(before < ticket, LiveData, "ticket {ticket} is decided after {before}");
         Ok(input.is_dependent && was_dropped)
     }

@@ -222,7 +222,7 @@ impl Terminal {
         self.failed.clear();
         self.served_offer = None;
         self.restarts += 1;
-        self.live.is_afresh = std::mem::take(&mut self.live).is_afresh;
+        self.live = self.live.of_next_process();
         let start = match self.live.is_afresh {
             true => Start::Afresh,
             false => Start::At { acknowledged, outputs: delivered, digest: Some(digest) },
