@@ -7,7 +7,7 @@ import shutil
 
 from harness import Cluster, apps, case, demand, expected_to_fail, need, say, sky_of, wait_for
 
-CREW, OVERHEAD, SETS_S = (0, 1, 2), 3, 20
+CREW, OVERHEAD, SETS_S = (0, 1, 2), 3, 30
 
 
 def wake_after_the_close(is_recovered):

@@ -17,15 +17,16 @@ def rot(base):
 
 def write_until_logs_are_cut(cluster, session, client):
     def are_logs_cut():
-        client.must_be_answered(*[bytes(60000)] * 5)
+        client.must_be_answered(*[bytes(60000)] * 20)
         return [member["log_start"] > 0 for member in cluster.members(session).values()] == [True] * 3
 
     wait_for(are_logs_cut, "the logs to be cut")
 
 
 def lose_the_sound_disk(harm):
-    cluster = Cluster(sky=still_sky(3, more="link_mbit = 40"), tables=SHORT_LOGS)
-    session, client = cluster.serve("notes", apps.notes(8))
+    cluster = Cluster(sky=still_sky(3, more="link_mbit = 200"), tables=SHORT_LOGS)
+    # With so large a state, the followers wait for up to 4 s before they load.
+    session, client = cluster.serve("notes", apps.notes(48))
     client.must_be_answered(apps.note("before the power cut"))
 
     def has_the_newest_base():

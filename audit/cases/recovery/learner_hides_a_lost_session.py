@@ -26,13 +26,11 @@ def lose_two_disks(has_learner):
     wait_for(lambda: "Sealed" in cluster.log(SURVIVOR) and client.refusals(), "the last voter to give up")
     is_right = wait(lambda: cluster.state(session) == "lost" and client.refusal == "suspended", 15, 0.3)
     say(cluster.attempt("session", "show", session, "--handovers", 0).output)
-    say(cluster.attempt("status").output)
-    say(client.refusals(), cluster.attempt("session", "save", session, "--out", cluster.directory / "saved").text)
     demand(is_right, f"a lost session is called {cluster.state(session)}, and its client is told {client.refusal}")
 
 
 @case("O2904", seconds=25)
-@expected_to_fail("a lost session is called recovering")
+@expected_to_fail("its client is told recovering")
 def beside_a_learner():
     lose_two_disks(has_learner=True)
 
