@@ -18,7 +18,7 @@ Each case showed its bug in three runs of three, and each control passed. None h
 
 ## What held
 
-- **Clients' records.** Twelve runs of 70 s had kills, pauses, partitions, power cuts, old, empty and rotten disks, and an operator's commands. They acknowledged over 300,000 inputs.
+- **Clients' records.** Twelve runs of 70 s had kills, pauses, partitions, power cuts, old, empty and rotten disks, and an operator's commands. They acknowledged over 260,000 inputs.
   A checker that shares no code with the product found no loss, repeat, reordering or divergence. One run, whose core was full, ended with jobs and a call unfinished, and its seed passed on three cores.
   Several had late service or refusals on those busy cores, which were not traced. So these runs judge no time.
 - **Large assets.** 193 steps on four hosts mixed upgrades, saves, power cuts and emptied disks with rotten or deleted parts on one host at a time. Every answer was right, and every save replayed.
