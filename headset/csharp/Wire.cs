@@ -1,6 +1,7 @@
 using System;
 using System.Globalization;
 using System.Runtime.Serialization.Json;
+using System.Text;
 using System.Text.RegularExpressions;
 using System.Xml;
 
@@ -15,6 +16,8 @@ namespace Statite
 
         public static Message Parse(byte[] json)
         {
+            // The reader applies XML's rule against these two characters, unless they are escaped.
+            json = Encoding.UTF8.GetBytes(Encoding.UTF8.GetString(json).Replace("\uFFFE", @"\uFFFE").Replace("\uFFFF", @"\uFFFF"));
             var document = new XmlDocument { PreserveWhitespace = true };
             using (var reader = JsonReaderWriterFactory.CreateJsonReader(json, XmlDictionaryReaderQuotas.Max)) document.Load(reader);
             return new Message(document.DocumentElement);
@@ -35,6 +38,15 @@ namespace Statite
     internal static class Wire
     {
         public const int MaxPayload = 65536, Tracks = 16;
+
+        /// <summary>The client and session that a token names, or null. They are the same in its renewals.</summary>
+        public static string HolderOf(string token)
+        {
+            string digits = Regex.Match(token, @"statite1\.((?:[A-Za-z0-9_-]{4})*)").Groups[1].Value;
+            string text = Encoding.ASCII.GetString(Convert.FromBase64String(digits.Replace('-', '+').Replace('_', '/')));
+            var name = Regex.Match(text, @"c([0-9]+)\.n[0-9a-f]+\.x([0-9a-f]{32})\.client\.statite");
+            return name.Success ? $"client {name.Groups[1]} of session {name.Groups[2]}" : null;
+        }
 
         /// <summary>What the terminal's window charges for an input.</summary>
         public static int Cost(byte[] payload) => payload.Length + 32;
