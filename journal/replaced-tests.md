@@ -214,6 +214,7 @@ Nobody else has checked these yet.
 |---|---|---|
 | `no_job_starts_while_a_close_waits_for_the_services_answers` | That a close abandons a waiting job, which is O2769 | As `no_job_starts_once_a_close_has_stopped_the_turns`, exactly which jobs run and how many are left |
 | `a_client_whose_input_is_unfinished_is_not_told_closed` | That a plain close deletes an unfinished input | That it is kept and counted, through a move and a power cut, until it is given up. The clients' endings are the same |
-| `a_close_keeps_a_call_that_it_could_not_send` | That the unsent call is still open, so untold | That the app is told, and the session is kept all the same and names it |
+| `jobs_have_one_result:a_save_keeps_them_and_its_replay_runs_none` | That a plain close drops an endless job and exits with 0 | That it names the job and exits with 1, and succeeds after the save. The rest is the same |
+| `close_hides_unread_lines` | That a plain close drops unread lines and exits with 0 | That it exits with 0 only if all were read. The client's ending is the same |
 | The simulator's operator | Gave up an `unsaved` session for a failed app, call or last turn | Also for jobs that are left, or a call that the close did not send. Any other `unsaved` still fails the run |
 | `failed_close_with_save_cancels_the_last_turn:after_ctrl_c` | Raced the command with SIGINT, which a run in the background ignores | Holds the command at its first step by stopping the stations, and ends it with SIGTERM |

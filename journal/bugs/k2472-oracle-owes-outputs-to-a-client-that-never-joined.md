@@ -6,8 +6,8 @@ The simulator found it, once in 20,000 seeds of `21bd1398`. Two readers took it 
 Joining takes a turn, and neither a suspended nor a closing session runs one. Outputs were sent only to clients that had joined.
 
 ## Fix
-Once turns have stopped, the source logs `Note::JoinedAtClose` for such a client. That opens its account without the app, and it collects its outputs like any other. A save of that log still has the inputs that the client sent to the original.
-A client that does not come is named as absent.
+Once turns have stopped, the source logs `Note::JoinedAtClose` for such a client if it is connected. That opens its account without the app, and it collects its outputs like any other. A save of that log still has the inputs that the client sent to the original.
+One that is not connected by then is named as absent, and is told `discarded` if it comes.
 
 Keeping the session as `unsaved` would not have helped: a restored session does not send the original's outputs again.
 

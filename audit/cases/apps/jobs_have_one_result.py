@@ -209,8 +209,9 @@ def a_save_keeps_them_and_its_replay_runs_none() -> None:
     _, client = cluster.serve("saved", jobs.app('job_time = "300s"'))
     client.must_be_served(jobs.request("v", "K"), jobs.request("v", "p"), jobs.request("n", "L"))
     wait_for(lambda: len(jobs.results(client)) == 2, "two results")
-    cluster.operate("session", "close", "saved")
-    cluster.operate("session", "save", "saved", "--out", saved)
+    kept = cluster.attempt("session", "close", "saved", "--wait", "60s")
+    demand(kept.status == 1 and "1 unfinished job" in kept.text, f"the close did not keep the job: {kept.text}")
+    cluster.operate("session", "close", "saved", "--save", saved)
     # It would not end if it ran the third job.
     replayed = json.loads(machine.run("replay", saved, "--json"))
     need(not replayed["failed_turns"], f"the replay says {replayed}")

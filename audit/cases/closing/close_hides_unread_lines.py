@@ -18,9 +18,10 @@ def close(once_it_has):
     session, client = cluster.serve("s", app)
     client.must_be_served(*[b"%d\n" % number for number in range(20)])
     wait_for(lambda: client.output_count >= once_it_has, "the answers")
-    cluster.operate("session", "close", session)
+    closed = cluster.attempt("session", "close", session)
     wait_for(lambda: client.ending, "the client to be told")
     demand(client.ending == ("closed" if client.output_count == 20 else "discarded"), f"it was told wrongly: {client}")
+    demand((closed.status == 0) == (client.output_count == 20), f"the close said of {client}: {closed.text}")
 
 
 @case("O103")

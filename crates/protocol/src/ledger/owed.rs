@@ -67,7 +67,7 @@ impl Ledger {
             jobs: if_owner(self.jobs.unanswered()),
             effects: self.unanswered_effects(),
             calls: self.calls.pending().count() as u64,
-            unsent_calls: self.unsent_at_close.clone(),
+            unsent_calls: self.unsent_at_close.keys().copied().collect(),
             untold: self.untold(),
             absent_clients: absent.map(|(client, _)| client).collect(),
             unconfirmed_clients,

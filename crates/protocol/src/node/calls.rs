@@ -41,5 +41,11 @@ pub(super) fn statuses(ctx: &Context, committed: &Ledger) -> Vec<CallStatus> {
         };
         CallStatus { call, service: open.call.service.clone(), state }
     });
-    statuses.collect()
+    let told = committed.unsent_at_close.iter().filter(|(call, _)| committed.calls.get(**call).is_none());
+    let unsent = told.map(|(&call, service)| CallStatus {
+        call,
+        service: service.clone(),
+        state: CallStage::NotSent("the session was closed".into()),
+    });
+    statuses.chain(unsent).collect()
 }

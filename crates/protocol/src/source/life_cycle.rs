@@ -410,9 +410,10 @@ impl LifeCycle {
         committed: &Ledger,
         local_clients: &LocalClients,
         can_serve: bool,
-        may_join: bool,
+        version: ProtocolVersion,
     ) {
-        if may_join {
+        // Once the log is final, such a client is told that it has come too late.
+        if version >= ProtocolVersion::SEVEN && self.closure == Closure::Closing && !self.is_final {
             self.kept.let_join(committed, local_clients, &mut self.notes);
         }
         self.kept.begin(committed, local_clients, &mut self.notes);

@@ -314,7 +314,7 @@ fn a_close_keeps_a_call_that_it_could_not_send() {
     stage.close(false);
     stage.await_state(|state| *state == State::Unsaved);
     stage.run(15_000);
-    assert!(matches!(stages(&mut stage)[..], [CallStage::Unknown { .. }]));
+    assert!(matches!(stages(&mut stage)[..], [CallStage::Unknown { .. }, CallStage::NotSent(_)]));
     assert_eq!(crate::owed::kept_for(&mut stage).unsent_calls, [Seq(2)]);
     assert_eq!(told(&mut stage), "1: unknown, 2: not sent");
     log_saving(&mut stage, Saving::Unwanted);
