@@ -93,11 +93,11 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
             "an operator, because too few of its disks are left to be sure of its log".into()
         }
         Some(State::Closing { clients, unconfirmed }) => {
-            let requests = Debts::of(&session.status().owed()).requests;
+            let awaited = Debts::of(&session.status().owed()).awaited;
             let owed = [
                 unconfirmed
                     .then(|| "its recovered log to be confirmed, or `session resume --accept-loss`".into()),
-                (!requests.is_empty()).then(|| format!("the outside service, with {}", requests.join(" and "))),
+                (!awaited.is_empty()).then(|| format!("the outside service to answer {}", awaited.join(" and "))),
                 (!clients.is_empty()).then(|| format!("{} to take the last outputs", numbers(clients))),
             ];
             let owed: Vec<String> = owed.into_iter().flatten().collect();

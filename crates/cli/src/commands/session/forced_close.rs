@@ -102,7 +102,7 @@ fn owed(session: &SessionSurvey) -> String {
         }
         Some(_) => "any outputs that clients have not taken".into(),
     };
-    let Debts { requests, work, missed, clients: _ } = Debts::of(&session.status().owed());
+    let Debts { requests, work, missed, awaited: _, clients: _ } = Debts::of(&session.status().owed());
     let discarded = [requests, work, vec![outputs]].concat().join(" and ");
     [vec![discarded], missed].concat().join("; ")
 }

@@ -49,7 +49,7 @@ impl LaterOwner {
 impl fmt::Display for LaterOwner {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (done, risk) = match &self.done {
-            Some(done) => (format!("has {} in all", describe(done)), risk(done)),
+            Some(done) => (format!("has {}", describe(done, " in all")), risk(done)),
             None => {
                 ("may have acknowledged inputs, or made effects or calls".into(), format!(" {MAY_REPEAT}"))
             }

@@ -8,7 +8,9 @@ use crate::output::{count, list};
 
 /// Each kind of debt in words, by what a close does about it. Those that it does not have are left out.
 pub struct Debts {
-    /// A close waits for services to answer these.
+    /// A close waits for services to answer these, as in "3 effects".
+    pub awaited: Vec<String>,
+    /// The same, as in "3 unanswered effects".
     pub requests: Vec<String>,
     /// Once turns have stopped, only a restored session can do this work.
     pub work: Vec<String>,
@@ -40,6 +42,7 @@ impl Debts {
             format!("Client {client} is away, and may lack outputs. They are deleted with the session")
         });
         Self {
+            awaited: counted([(*effects, "effect"), (*calls, "call")]),
             requests: counted([(*effects, "unanswered effect"), (*calls, "open call")]),
             work: counted([(inputs.unwrap_or(0), "unfinished input"), (*jobs, "unfinished job")]),
             missed: untold.iter().flat_map(describe_untold).chain(unsent).collect(),

@@ -304,7 +304,7 @@ fn since_the_save(operator: &mut Operator, survey: &Survey, session: &SessionSur
         session.status().restored_from.last().filter(|_| session.state() == Some(&State::Restoring))?;
     let in_all = match operator.liveness(survey, original) {
         Liveness::Stopped(Some(progress)) => {
-            format!(", which has {} in all", shortfall::describe(&progress.in_all()))
+            format!(", which has {}", shortfall::describe(&progress.in_all(), " in all"))
         }
         _ => String::new(),
     };

@@ -52,7 +52,7 @@ impl Shortfall {
             Some(missing) => {
                 format!(
                     "After the save, the original {}. This session lacks them.{}",
-                    describe(missing),
+                    describe(missing, ""),
                     risk(missing)
                 )
             }
@@ -60,9 +60,14 @@ impl Shortfall {
     }
 }
 
-pub fn describe(Beyond { inputs, effects, calls, clients: _ }: &Beyond) -> String {
+/// `scope` follows the count of inputs.
+pub fn describe(Beyond { inputs, effects, calls, clients: _ }: &Beyond, scope: &str) -> String {
     let calls = calls.map_or("an unknown number of calls".into(), |calls| count(calls, "call"));
-    format!("acknowledged {}, and made {} and {calls}", count(*inputs, "input"), count(*effects, "effect"))
+    format!(
+        "acknowledged {}{scope}, and made {} and {calls}",
+        count(*inputs, "input"),
+        count(*effects, "effect")
+    )
 }
 
 /// A sentence to append, if a service may have had anything that the app has forgotten.
