@@ -25,6 +25,8 @@ struct ServiceEntry {
     secret: Option<String>,
     header: Option<String>,
     scheme: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    secret_part: Option<SecretPart>,
     // It lets a secret travel over plain HTTP. There is no gain to measure. It is off because anyone on the path could read
     // the secret. Turn it on where the network itself is encrypted. See journal/services-and-their-secrets.md.
     cleartext: Option<bool>,
@@ -36,6 +38,14 @@ struct ServiceEntry {
     certificates: Option<String>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     headers: BTreeMap<String, String>,
+}
+
+/// The half of `USER:PASSWORD` that answers must not repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SecretPart {
+    User,
+    Password,
 }
 
 impl Service {
@@ -62,6 +72,15 @@ impl Service {
     pub fn scheme(&self) -> &str {
         let usual = if self.header().eq_ignore_ascii_case("Authorization") { "Bearer" } else { "" };
         self.0.scheme.as_deref().unwrap_or(usual)
+    }
+
+    /// Whether its secret is `USER:PASSWORD`.
+    pub fn is_basic(&self) -> bool {
+        self.scheme().eq_ignore_ascii_case("Basic")
+    }
+
+    pub fn secret_part(&self) -> Option<SecretPart> {
+        self.0.secret_part
     }
 
     pub fn honours_keys(&self) -> bool {
@@ -141,6 +160,9 @@ impl TryFrom<ServiceEntry> for Service {
             None if service.0.header.is_some() || service.0.scheme.is_some() => {
                 Err("`header` and `scheme` need a `secret`")
             }
+            _ if service.secret_part().is_some() && !service.is_basic() => {
+                Err("`secret_part` needs `scheme = \"Basic\"`")
+            }
             Some(name) if !is_word(name) => {
                 Err("`secret` must be a file's name, of letters, digits, `-`, `_` and `.`")
             }
@@ -191,6 +213,7 @@ mod tests {
             ("https://h", "secret = '../host.credential'", "`secret`"),
             ("https://h", "secret = 't'\nheader = 'a: b'", "`header`"),
             ("https://h", "secret = 't'\nheader = 'Idempotency-Key'", "hosts set"),
+            ("https://h", "secret = 't'\nsecret_part = 'user'", "Basic"),
             ("https://h", "headers.Host = 'other'", "`headers`"),
             ("https://h", "certificates = 'authority.pem'", "PEM"),
         ] {

@@ -40,14 +40,6 @@ fn is_no_answer(status: u16) -> bool {
 
 /// Reads at most one byte more than an app can be given. After an error, `body` has what came before it.
 pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io::Result<()> {
-    read_at_most(MAX_PAYLOAD + 1, response, body)
-}
-
-pub(super) fn read_at_most(
-    limit: usize,
-    response: &mut Response<Body>,
-    body: &mut Vec<u8>,
-) -> io::Result<()> {
     if response.headers().contains_key(UNKNOWN_LENGTH) {
         return Err(io::Error::other("the answer's Content-Length is not one number"));
     }
@@ -58,7 +50,7 @@ pub(super) fn read_at_most(
         [coding] if coding == "gzip" || coding == "x-gzip" => Box::new(MultiGzDecoder::new(sent)),
         _ => return Err(io::Error::other("the answer's Transfer-Encoding is unknown")),
     };
-    decoded.take(limit as u64).read_to_end(body).map(drop)
+    decoded.take(MAX_PAYLOAD as u64 + 1).read_to_end(body).map(drop)
 }
 
 pub(super) fn read_effect(number: Seq, response: &mut Response<Body>) -> ServiceAnswer {

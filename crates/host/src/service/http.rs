@@ -244,9 +244,17 @@ impl ServiceClient {
     fn target(&self, path: &str) -> Option<Uri> {
         let route = path.split('?').next()?.to_ascii_lowercase();
         let route = route.replace("%2e", ".").replace("%2f", "/").replace("%5c", "\\");
-        let climbs = route.split(['/', '\\', ';']).any(|segment| segment == "..");
+        let climbs = route.split(['/', '\\', ';']).any(|segment| segment == "..") || has_wide_escape(path);
         (path.starts_with('/') && !climbs).then(|| format!("{}{path}", self.address).parse().ok())?
     }
+}
+
+/// Some servers read `%u002e` as a dot. Turns do not decline it, since those in stored logs must replay as they ran.
+pub(super) fn has_wide_escape(path: &str) -> bool {
+    let route = path.split('?').next().unwrap_or_default().as_bytes();
+    route
+        .windows(6)
+        .any(|it| it[..2].eq_ignore_ascii_case(b"%u") && it[2..].iter().all(u8::is_ascii_hexdigit))
 }
 
 fn agent(roots: impl FnOnce() -> RootCerts, resolver: impl Resolver, address: &str) -> Agent {

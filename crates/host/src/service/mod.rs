@@ -3,6 +3,7 @@
 mod answer;
 mod budget;
 mod early_answer;
+mod echoes;
 mod gate;
 mod http;
 mod named;

@@ -13,6 +13,7 @@ use ureq::tls::Certificate;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, Body};
 
+use super::echoes::Text;
 use super::secret::{Secret, SecretFile};
 use super::{answer, gate, http, trim};
 
@@ -34,10 +35,15 @@ pub(super) fn send(
     request: &CallRequest,
     until: Instant,
 ) -> RequestEnd {
-    let secret = match secret.map(|file| Secret::new(file, service.header(), service.scheme())).transpose() {
+    let secret = match secret.map(|file| Secret::new(file, service)).transpose() {
         Ok(secret) => secret,
         Err(why) => return RequestEnd::Unsent(why),
     };
+    if http::has_wide_escape(&request.call.path) {
+        return RequestEnd::Invalid(
+            "its path has a `%u` escape, which could lead outside the service".into(),
+        );
+    }
     let head = match head(service, secret.as_ref(), request) {
         Ok(head) => head,
         Err(error) => return RequestEnd::Invalid(format!("the request cannot be written: {error}")),
@@ -51,7 +57,7 @@ pub(super) fn send(
         Ok(response) => read_answer(response, secret.as_ref()),
         Err(error) => {
             // It may quote what the server has said.
-            let why = masked(http::explain(&error).as_bytes(), secret.as_ref());
+            let why = masked(http::explain(&error).as_bytes(), secret.as_ref(), Text::Whole);
             if gate::awaits_answer() { RequestEnd::Lost(why) } else { RequestEnd::Unsent(why) }
         }
     }
@@ -93,32 +99,29 @@ fn head(
 }
 
 fn read_answer(mut response: Response<Body>, secret: Option<&Secret>) -> RequestEnd {
-    // An echo of the secret may straddle the place where the body is cut or has broken off.
-    let (margin, mut body) = (secret.map_or(0, Secret::longest_echo), Vec::new());
-    let has_broken_off = answer::read_at_most(MAX_PAYLOAD + 1 + margin, &mut response, &mut body).is_err();
-    secret.inspect(|secret| _ = secret.mask(&mut body));
-    let is_compressed = response.headers().contains_key(trim::COMPRESSED);
-    let kept = match secret {
-        // The secret could not be found in it.
-        Some(_) if is_compressed => 0,
-        _ if has_broken_off => body.len().saturating_sub(margin).min(MAX_PAYLOAD),
-        _ => MAX_PAYLOAD,
-    };
+    let mut body = Vec::new();
+    let has_broken_off = answer::read_body(&mut response, &mut body).is_err();
+    // The secret could not be found in a compressed body.
+    let is_withheld = secret.is_some() && response.headers().contains_key(trim::COMPRESSED);
+    let kept = if is_withheld { 0 } else { MAX_PAYLOAD };
     let is_cut = has_broken_off || body.len() > kept;
     body.truncate(kept);
+    secret.inspect(|secret| secret.mask(&mut body, if is_cut { Text::Cut } else { Text::Whole }));
     let headers = (response.headers().iter())
         .filter(|(name, _)| {
             !WITHHELD_HEADERS.contains(&name.as_str()) && !name.as_str().starts_with("statite-")
         })
-        .map(|(name, value)| (masked(name.as_ref(), secret), masked(value.as_bytes(), secret)))
+        .map(|(name, value)| {
+            (masked(name.as_ref(), secret, Text::Name), masked(value.as_bytes(), secret, Text::Whole))
+        })
         .collect();
     let answer = HttpAnswer { status: response.status().as_u16(), headers, body: body.into(), is_cut };
     RequestEnd::Answered { answer, has_broken_off, retry_after: answer::retry_after(&response) }
 }
 
-fn masked(text: &[u8], secret: Option<&Secret>) -> String {
+fn masked(text: &[u8], secret: Option<&Secret>, kind: Text) -> String {
     let mut text = text.to_vec();
-    secret.inspect(|secret| _ = secret.mask(&mut text));
+    secret.inspect(|secret| secret.mask(&mut text, kind));
     String::from_utf8_lossy(&text).into()
 }
 

@@ -1,18 +1,17 @@
 //! A service's credential: the header that carries it, and its removal from whatever the service says.
 
-use std::fmt::Write;
 use std::str::FromStr;
 
 use data_encoding::{BASE64, BASE64_NOPAD, BASE64URL_NOPAD, HEXLOWER, HEXUPPER};
-use regex::bytes::{Regex, RegexBuilder};
+use statite_cluster::{SecretPart, Service};
 use ureq::http::{HeaderName, HeaderValue};
 
-/// A shorter secret would be found by chance in answers, and they would be spoiled.
-const SHORTEST: usize = 8;
+use super::echoes::{self, Form, SHORTEST, Text};
+
 const LONGEST: usize = 4096;
 const MOST_LINES: usize = 4;
-/// The most bytes that one character takes in any spelling that is looked for.
-const LONGEST_SPELLING: usize = 8;
+/// Some services take their key as the user. Unless the service's entry says, a user with room for a key is masked too.
+const SHORTEST_KEY: usize = 16;
 
 /// What a secret's file holds. The first line is sent. Any others are earlier secrets, which a service may still repeat in
 /// an answer that it has stored.
@@ -37,47 +36,36 @@ impl FromStr for SecretFile {
 
 pub(super) struct Secret {
     pub header: (HeaderName, HeaderValue),
-    echoes: Regex,
-    longest_echo: usize,
+    forms: Vec<Form>,
 }
 
 impl Secret {
-    pub fn new(SecretFile(lines): &SecretFile, header: &str, scheme: &str) -> Result<Self, String> {
-        let is_basic = scheme.eq_ignore_ascii_case("Basic");
-        let sent = if is_basic { BASE64.encode(lines[0].as_bytes()) } else { lines[0].clone() };
-        let mut value =
-            HeaderValue::from_str(format!("{scheme} {sent}").trim_start()).map_err(|it| it.to_string())?;
+    pub fn new(SecretFile(lines): &SecretFile, service: &Service) -> Result<Self, String> {
+        let sent = if service.is_basic() { BASE64.encode(lines[0].as_bytes()) } else { lines[0].clone() };
+        let value = format!("{} {sent}", service.scheme());
+        let mut value = HeaderValue::from_str(value.trim_start()).map_err(|it| it.to_string())?;
         value.set_sensitive(true);
-        let mut forms = Vec::from_iter(lines.iter().flat_map(|line| encodings(line)));
-        for (user, password) in lines.iter().filter_map(|line| line.split_once(':')).filter(|_| is_basic) {
-            // Some services take their key as the user, with a password that means nothing.
-            forms.extend([password, user].into_iter().find(|it| it.len() >= SHORTEST).map(str::to_owned));
+        let mut forms = Vec::new();
+        let mut add =
+            |text, has_parts| forms.extend(encodings(text).iter().map(|it| Form::new(it, has_parts)));
+        for line in lines {
+            let halves = line.split_once(':').filter(|_| service.is_basic());
+            // Most of such a line may be a name that answers have every right to.
+            add(line, halves.is_none());
+            let Some((user, password)) = halves else { continue };
+            let secret_halves = match service.secret_part() {
+                Some(SecretPart::User) => vec![user],
+                None if user.len() >= SHORTEST_KEY => vec![user, password],
+                Some(SecretPart::Password) | None => vec![password],
+            };
+            secret_halves.into_iter().filter(|it| it.len() >= SHORTEST).for_each(|it| add(it, true));
         }
-        forms.sort_by(|a, b| b.len().cmp(&a.len()).then(a.cmp(b)));
-        forms.dedup();
-        let pattern = Vec::from_iter(forms.iter().map(|form| spellings(form))).join("|");
-        // The library's own error would quote the pattern.
-        let echoes = RegexBuilder::new(&pattern).unicode(false).size_limit(64 << 20).build();
-        Ok(Self {
-            header: (HeaderName::from_str(header).map_err(|it| it.to_string())?, value),
-            echoes: echoes.or(Err("the secret is too long to be looked for in answers"))?,
-            longest_echo: forms[0].len() * LONGEST_SPELLING,
-        })
+        let name = HeaderName::from_str(service.header()).map_err(|it| it.to_string())?;
+        Ok(Self { header: (name, value), forms })
     }
 
-    /// Overwrites each echo with asterisks, which keeps lengths and quotes as they were. Returns how many there were.
-    pub fn mask(&self, bytes: &mut [u8]) -> usize {
-        let (mut from, mut count) = (0, 0);
-        while let Some(echo) = self.echoes.find_at(bytes, from).map(|it| it.range()) {
-            (from, count) = (echo.end, count + 1);
-            bytes[echo].fill(b'*');
-        }
-        count
-    }
-
-    /// So many bytes at the end of a body that was not read to its end may be the start of an echo.
-    pub fn longest_echo(&self) -> usize {
-        self.longest_echo
+    pub fn mask(&self, bytes: &mut [u8], kind: Text) {
+        echoes::mask(&self.forms, bytes, kind)
     }
 }
 
@@ -95,58 +83,97 @@ fn encodings(secret: &str) -> Vec<String> {
     forms
 }
 
-/// A pattern for the text, with its punctuation escaped or not as in JSON, URLs or HTML.
-fn spellings(text: &str) -> String {
-    let mut pattern = String::new();
-    for byte in text.bytes() {
-        if byte.is_ascii_alphanumeric() {
-            pattern.push(byte.into());
-            continue;
-        }
-        let named = match byte {
-            b'&' => "&amp;|",
-            b'<' => "&lt;|",
-            b'>' => "&gt;|",
-            b'"' => "&quot;|",
-            b'\'' => "&apos;|",
-            b' ' => r"\+|",
-            _ => "",
-        };
-        let escapes = format!(r"\\u00{byte:02x}|%(?:25)?{byte:02x}|&#x{byte:02x};|&#0?{byte};");
-        _ = write!(pattern, r"(?i:{named}{escapes}|\\{{0,3}}\x{byte:02x})");
-    }
-    pattern
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const KEY: &str = "k3y/of+the&site";
+
+    fn secret(file: &str, entry: &str) -> Secret {
+        let service =
+            toml::from_str(&format!("url = 'https://h'\napps = []\nsecret = 's'\n{entry}")).unwrap();
+        Secret::new(&file.parse().unwrap(), &service).unwrap()
+    }
+
+    fn masked(secret: &Secret, text: &str, kind: Text) -> String {
+        let mut bytes = text.as_bytes().to_vec();
+        secret.mask(&mut bytes, kind);
+        String::from_utf8(bytes).unwrap()
+    }
+
     #[test]
     fn a_secret_is_masked_however_a_service_spells_it() {
-        let secret =
-            Secret::new(&"k3y/of+the&site\nan-earlier-one".parse().unwrap(), "Authorization", "Bearer")
-                .unwrap();
+        let secret = secret(&format!("{KEY}\nan-earlier-one"), "");
         assert_eq!(secret.header.1, "Bearer k3y/of+the&site");
-        let spelt = [
+        for echo in [
             r"k3y\/of\u002Bthe\u0026site",
+            r"k3y\\\/of\x2bthe\u0026amp;site",
             "k3y%2Fof%2bthe%26site",
+            "%6b3y%25252Fof%u002bthe%26site",
             "k3y&#x2F;of+the&amp;site",
+            "k3y&sol;of&plus;the&AMP;site",
+            "k3y&#x00002F;of&#0000043;the&amp;amp;site",
             "an-earlier-one",
-        ];
-        let encoded = ["", "a", "ab"].map(|it| BASE64.encode(format!("{it}k3y/of+the&site!").as_bytes()));
-        for echo in spelt.map(String::from).into_iter().chain(encoded) {
-            let mut text = format!("<{echo}>").into_bytes();
-            assert_eq!(secret.mask(&mut text), 1, "{echo}");
-            assert!(text.iter().filter(|it| it.is_ascii_alphanumeric()).count() <= 6, "{echo}");
+        ] {
+            let stars = "*".repeat(echo.len());
+            assert_eq!(masked(&secret, &format!("<\"{echo}\">"), Text::Whole), format!("<\"{stars}\">"));
         }
-        assert_eq!(secret.mask(&mut b"k3y/of another site".to_vec()), 0);
+        for echo in ["", "a", "ab"].map(|it| BASE64.encode(format!("{it}{KEY}!").as_bytes())) {
+            let left = masked(&secret, &echo, Text::Whole);
+            assert!(left.chars().filter(char::is_ascii_alphanumeric).count() <= 6, "{left}");
+        }
+        assert_eq!(masked(&secret, "k3y/of another site", Text::Whole), "k3y/of another site");
+    }
+
+    #[test]
+    fn a_secret_that_looks_like_escapes_is_masked_whatever_precedes_it() {
+        let secret = secret(r"41%41&lt;\/z", "");
+        assert_eq!(masked(&secret, r"100%41%41&lt;\/z.", Text::Whole), "100%************.");
+        assert_eq!(masked(&secret, "41%2541%26lt%3B%5C%2Fz", Text::Whole), "*".repeat(22));
+    }
+
+    #[test]
+    fn a_secret_is_masked_in_utf_16_and_in_a_headers_name() {
+        let (secret, wide) = (secret("Tok3n-Of-Ours", ""), |it: &str| it.replace("", "\0"));
+        assert_eq!(masked(&secret, &wide("<Tok3n-Of-Ours>"), Text::Whole), wide("<*************>"));
+        assert_eq!(masked(&secret, "x-tok3n-of-ours", Text::Name), "x-*************");
+    }
+
+    #[test]
+    fn over_half_of_a_secret_is_masked_and_a_common_prefix_is_not() {
+        let secret = secret("sk_live_4f9a17c2d07be35a", "");
+        let text = "sk_live_4f9a17c2d0... ...17c2d07be35a ...a17c2d07be35a sk_live_0000";
+        let left = "******************... ...17c2d07be35a ...************* sk_live_0000";
+        assert_eq!(masked(&secret, text, Text::Whole), left);
+    }
+
+    #[test]
+    fn a_text_that_is_cut_loses_only_an_end_that_begins_the_secret() {
+        let secret = secret(KEY, "");
+        assert_eq!(masked(&secret, "got k3y%2Fof%2", Text::Cut), "got **********");
+        assert_eq!(masked(&secret, "got k3y/of", Text::Cut), "got ******");
+        for text in ["", r#"{"order": 4711}"#, "it is ok", "k3y/of them"] {
+            assert_eq!(masked(&secret, text, Text::Cut), text);
+        }
     }
 
     #[test]
     fn a_password_is_encoded_for_basic_authentication_and_masked_by_itself() {
-        let secret = Secret::new(&"Aladdin:open sesame".parse().unwrap(), "Authorization", "Basic").unwrap();
+        let secret = secret("Aladdin:open sesame", "scheme = 'Basic'");
         assert_eq!(secret.header.1, "Basic QWxhZGRpbjpvcGVuIHNlc2FtZQ==");
-        assert_eq!(secret.mask(&mut b"QWxhZGRpbjpvcGVuIHNlc2FtZQ== Aladdin open sesame".to_vec()), 2);
+        let left = masked(&secret, "QWxhZGRpbjpvcGVuIHNlc2FtZQ== Aladdin open sesame", Text::Whole);
+        assert_eq!(left, "*************************Q== Aladdin ***********");
+    }
+
+    #[test]
+    fn the_entry_says_which_half_is_secret() {
+        for (entry, left) in [
+            ("", "**************** *********"),
+            ("secret_part = 'user'", "**************** api_token"),
+            ("secret_part = 'password'", "site@example.com *********"),
+        ] {
+            let secret = secret("site@example.com:api_token", &format!("scheme = 'Basic'\n{entry}"));
+            assert_eq!(masked(&secret, "site@example.com api_token", Text::Whole), left);
+        }
     }
 }

@@ -144,9 +144,16 @@ fn a_name_that_takes_longer_than_a_lease_to_look_up_blocks_no_effect() {
 #[test]
 fn an_app_reaches_only_the_granted_service() {
     let (service, requests) = service_answering(&[("307 Moved\r\nLocation: /elsewhere", ""), ("200 OK", "")]);
-    for path in
-        ["/../admin", "/%2E%2e/admin", "/a/..%2f..", "@evil.example/", "-private", "/a b", "/a\r\nX: y"]
-    {
+    for path in [
+        "/../admin",
+        "/%u002e%U002E/admin",
+        "/%2E%2e/admin",
+        "/a/..%2f..",
+        "@evil.example/",
+        "-private",
+        "/a b",
+        "/a\r\nX: y",
+    ] {
         assert_eq!(status(call(&service, &effect(path))), 403, "{path}");
     }
     assert_eq!(status(call(&service, &effect("/parts"))), 307);

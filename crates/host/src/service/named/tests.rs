@@ -102,6 +102,14 @@ fn a_request_is_unsent_only_if_no_byte_of_it_has_left() {
 }
 
 #[test]
+fn a_path_that_some_servers_read_as_climbing_is_never_sent() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let call = NewCall { path: "/%u002e%u002e/admin".into(), ..post(b"") };
+    let end = send_to(listener.local_addr().unwrap().port(), "", call, Duration::from_secs(2));
+    assert!(matches!(end, RequestEnd::Invalid(_)), "{end:?}");
+}
+
+#[test]
 fn a_redirect_is_an_answer_and_is_not_followed() {
     let answer = answer_to("HTTP/1.1 307 \r\nLocation: /elsewhere\r\nContent-Length: 0\r\n\r\n");
     assert!(answer.status == 307 && answer.headers.contains(&("location".into(), "/elsewhere".into())));
