@@ -5,10 +5,10 @@ import threading
 import time
 
 from harness import Cluster, apps, case, demand, need, wait
-from ordinary_services import reply, serve, statuses
+from ordinary_services import declare_no_gateway, reply, serve, statuses
 
 
-def orders(takes_s, meanwhile, real=201, fault=None, within=30):
+def orders(takes_s, meanwhile, real=201, fault=None, within=30, is_direct=False):
     """The first order takes that long and ends with `real`. Until then a repeat of it is told `meanwhile`."""
     cluster, answers, done, lock = Cluster(), {}, [], threading.Lock()
 
@@ -23,6 +23,8 @@ def orders(takes_s, meanwhile, real=201, fault=None, within=30):
         answers[key] = reply(real if body == b"open" else 201)
         return answers[key]
 
+    if is_direct:
+        declare_no_gateway(cluster)
     session, client = serve(cluster, post)
     client.send(b"open", b"close")
     need(wait(lambda: answers, 10), "the service was never called")
@@ -47,7 +49,7 @@ def a_move_during_a_call_that_outlasts_any_doubt():
 
 @case("O149")
 def a_true_conflict_during_a_move():
-    orders(2, reply(409), real=409, fault="move", within=15)
+    orders(2, reply(409), real=409, fault="move", within=15, is_direct=True)
 
 
 @case("O149")
@@ -72,12 +74,12 @@ def a_killed_source_and_a_long_call():
 
 @case("O175")
 def a_slow_true_conflict_is_not_doubted():
-    orders(7, reply(409), real=409, within=15)
+    orders(7, reply(409), real=409, within=15, is_direct=True)
 
 
 @case("O175", seconds=25)
 def nor_is_one_that_outlasts_a_move():
-    orders(9, reply(409), real=409, fault="move", within=22)
+    orders(9, reply(409), real=409, fault="move", within=22, is_direct=True)
 
 
 @case("O152", seconds=20)

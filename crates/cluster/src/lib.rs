@@ -35,6 +35,6 @@ pub use replace::replace_file;
 pub use retirement::RetirementNotices;
 pub use revoked::{Revoked, RevokedClient};
 pub use secret::{read_secret, write_secret};
-pub use services::{SecretPart, Service, Services, read_services, service_for};
+pub use services::{SecretPart, Service, Services, is_direct, read_services, service_for};
 pub use signed::{Signed, Unusable};
 pub use stamp::Stamp;

@@ -34,6 +34,10 @@ struct ServiceEntry {
     // key would then carry a call out twice. Turn it on where the server's documents promise to honour `Idempotency-Key`.
     // See journal/services-and-their-secrets.md.
     honours_keys: Option<bool>,
+    // With `false`, a true bare 409 reaches the app at once, and not after 5 minutes. It is not the default because a gateway's
+    // own repeat gets the same answer. Set it where nothing before the service retries. See journal/true-results.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retrying_gateway: Option<bool>,
     /// In PEM.
     certificates: Option<String>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -87,6 +91,11 @@ impl Service {
         self.0.honours_keys == Some(true)
     }
 
+    /// Whether something between hosts and the service may repeat a request by itself.
+    pub fn has_retrying_gateway(&self) -> bool {
+        self.0.retrying_gateway != Some(false)
+    }
+
     /// The headers that the operator adds to each call, besides the secret's.
     pub fn headers(&self) -> &BTreeMap<String, String> {
         &self.0.headers
@@ -113,6 +122,13 @@ pub fn service_for<'a>(
             Err(format!("the app `{app}` calls `{name}`, and the cluster file has no `[services.{name}]`"))
         }
     }
+}
+
+/// Whether the service at a manifest's `address` is declared to have no retrying gateway, by every entry with that `url`.
+pub fn is_direct(services: &Services, address: &str) -> bool {
+    let Ok(url) = Url::parse(address) else { return false };
+    let entries = services.values().filter(|it| it.address() == url.as_str().trim_end_matches('/'));
+    entries.map(Service::has_retrying_gateway).max() == Some(false)
 }
 
 fn is_hash(app: &str) -> bool {
@@ -220,6 +236,14 @@ mod tests {
             assert!(parse(url, more).unwrap_err().message().contains(word), "{url} {more}");
         }
         assert_eq!(parse("http://127.0.0.1:81/", "secret = 't'").unwrap().address(), "http://127.0.0.1:81");
+    }
+
+    #[test]
+    fn a_service_may_have_a_retrying_gateway_unless_its_own_address_is_declared_not_to() {
+        let services = |more| Services::from([("s".into(), parse("https://h/api/", more).unwrap())]);
+        let declared = services("retrying_gateway = false");
+        assert!(is_direct(&declared, "https://H:443/api") && !is_direct(&declared, "https://h/other"));
+        assert!(!is_direct(&services(""), "https://h/api"));
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub(crate) struct Attempts {
     other_called_in: Term,
     /// A request for an effect up to this one may be running, whose answer nobody has awaited since then.
     doubt: Option<(Seq, Ago)>,
+    /// Until then, an earlier source may have a request open and have yet to say so.
+    unreported_until: Time,
     /// Requests that outlasted their attempt, with when they were last known to be open. `None` once all of them have
     /// ended, which is final if their term is over.
     slow: BTreeMap<(Seq, Term), Option<Ago>>,
@@ -106,6 +108,7 @@ impl Attempts {
         if std::mem::replace(&mut self.term, term) != term {
             (self.heard, self.called_in) = (Heard::default(), term);
             self.lose_track(last(), Ago(Duration::ZERO, now));
+            self.unreported_until = now + REPORT_WITHIN;
         }
     }
 
@@ -244,14 +247,17 @@ impl Attempts {
             ServiceAnswer::Failed | ServiceAnswer::Cut { .. } => (true, None),
             // A gateway may give any other when it stops waiting for the service, or loses its connection to it.
             ServiceAnswer::Postponed { status, retry_after } => (!matches!(status, 425 | 429), retry_after),
-            ServiceAnswer::Conflict { status, says_running: true, retry_after, .. } => {
-                self.heard.running = Some(status);
+            ServiceAnswer::Conflict { status, says_running, is_direct, retry_after, .. } => {
+                self.heard.running = says_running.then_some(status).or(self.heard.running);
+                // A plain refusal may look the same, so only a gateway's repeat can make these mean anything else.
+                let is_plain = !says_running
+                    || (status >= REJECTED_FROM
+                        && !matches!(status, 409 | 423)
+                        && retry_after.is_none()
+                        && request.overlap == Overlap::None);
                 // A request that was accepted may itself be the one that runs.
-                let is_unexplained = request.overlap < Overlap::Open || status < REJECTED_FROM;
-                // A plain refusal may hold the same words. They alone never show that another request exists.
-                let is_only_words =
-                    status >= REJECTED_FROM && !matches!(status, 409 | 423) && retry_after.is_none();
-                let is_unexplained = is_unexplained && !(is_only_words && request.overlap == Overlap::None);
+                let is_unexplained =
+                    (request.overlap < Overlap::Open || status < REJECTED_FROM) && !(is_plain && is_direct);
                 let is_news = is_unexplained && self.heard.unexplained.replace(status) != Some(status);
                 (is_news, retry_after)
             }
@@ -268,12 +274,12 @@ impl Attempts {
 
     /// What is missing of a conflict's body may have said that the key is running.
     fn learn_from_broken(&mut self, now: Time, request: Request, start: ServiceAnswer) -> ServiceAnswer {
-        let (answer, status, has_said_so, retry_after) = match start {
-            ServiceAnswer::Conflict { answer, status, says_running, retry_after } => {
-                (answer, status, says_running, retry_after)
+        let (answer, status, has_said_so, is_direct, retry_after) = match start {
+            ServiceAnswer::Conflict { answer, status, says_running, is_direct, retry_after } => {
+                (answer, status, says_running, is_direct, retry_after)
             }
             ServiceAnswer::Cut { status, .. } if self.heard.running == Some(status) => {
-                (start.into(), status, true, None)
+                (start.into(), status, true, false, None)
             }
             _ => {
                 self.heard.broken_answers = self.heard.broken_answers.saturating_add(1);
@@ -282,7 +288,7 @@ impl Attempts {
             }
         };
         let running = if has_said_so { Some(status) } else { self.heard.running };
-        let conflict = ServiceAnswer::Conflict { answer, status, says_running: true, retry_after };
+        let conflict = ServiceAnswer::Conflict { answer, status, says_running: true, is_direct, retry_after };
         let conflict = self.learn_from(now, request, conflict);
         self.heard.running = running;
         conflict
@@ -307,7 +313,7 @@ impl Attempts {
         let slow = self.slow_requests(now).filter(|it| it.effect == self.effect && Some(it.term) != except);
         let last_open = slow.filter_map(|it| it.open).min();
         let lost = self.doubt.filter(|&(through, _)| self.effect <= through).map(|(_, since)| since.age(now));
-        if last_open.is_some_and(|age| age < LOST_AFTER) {
+        if last_open.is_some_and(|age| age < LOST_AFTER) || (lost.is_some() && now < self.unreported_until) {
             Overlap::Open
         } else if last_open.into_iter().chain(lost).any(|age| age < LONGEST_REQUEST) {
             Overlap::Possible
@@ -370,6 +376,9 @@ impl Attempts {
             (self.term, self.called_in) = (ended.next(), state.called_in);
         }
         self.kept.on_fence(now, me, &state.keepers);
+        // Its sender may have been elected just now.
+        self.unreported_until =
+            now + state.doubt.map_or(Duration::ZERO, |it| REPORT_WITHIN.saturating_sub(it.1));
         if self.own.is_none() {
             (self.effect, self.began) = (state.effect, state.age.map(|age| Ago(age, now)));
             (self.failures, self.status, self.not_before) = (state.failures, state.status, Time::ZERO);

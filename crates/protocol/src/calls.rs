@@ -98,7 +98,8 @@ pub struct CallRequest {
 #[derive(Clone, Debug, PartialEq)]
 pub enum RequestEnd {
     /// Whatever its status. If the body broke off, the answer has what there was of it, and is marked as cut.
-    Answered { answer: HttpAnswer, has_broken_off: bool, retry_after: Option<Duration> },
+    /// See [`ServiceAnswer::Conflict`](crate::ServiceAnswer::Conflict) for `is_direct`.
+    Answered { answer: HttpAnswer, has_broken_off: bool, retry_after: Option<Duration>, is_direct: bool },
     /// No byte of the request was written, as when the service cannot be reached or its secret is missing.
     Unsent(String),
     /// The same, and no host could ever send it.

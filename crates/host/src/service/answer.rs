@@ -53,7 +53,7 @@ pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io
     decoded.take(MAX_PAYLOAD as u64 + 1).read_to_end(body).map(drop)
 }
 
-pub(super) fn read_effect(number: Seq, response: &mut Response<Body>) -> ServiceAnswer {
+pub(super) fn read_effect(number: Seq, is_direct: bool, response: &mut Response<Body>) -> ServiceAnswer {
     let mut body = Vec::new();
     let error = read_body(response, &mut body).err();
     let (status, retry_after) = (response.status().as_u16(), retry_after(response));
@@ -65,7 +65,9 @@ pub(super) fn read_effect(number: Seq, response: &mut Response<Body>) -> Service
         false => ServiceAnswer::Effect { number, status, body: body.into() },
     };
     let answer = match says_running || CONFLICTS.contains(&status) {
-        true => ServiceAnswer::Conflict { answer: answer.into(), status, says_running, retry_after },
+        true => {
+            ServiceAnswer::Conflict { answer: answer.into(), status, says_running, is_direct, retry_after }
+        }
         false => answer,
     };
     if error.is_some() { ServiceAnswer::Broken(answer.into()) } else { answer }

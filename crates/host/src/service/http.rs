@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 use std::num::NonZeroU64;
 use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
+use statite_cluster::{Services, is_direct};
 use statite_membrane::has_valid_origin;
 use statite_protocol::{
     Ancestor, Call, Digest, Effect, EffectKey, LONGEST_REQUEST, Seq, ServiceAnswer, ServicePosition,
@@ -60,6 +62,8 @@ pub(super) struct ServiceClient {
     agent: Mutex<Agent>,
     /// For the next attempt.
     connect_time: Mutex<Duration>,
+    /// See [`ServiceAnswer::Conflict`].
+    is_direct: AtomicBool,
 }
 
 impl ServiceClient {
@@ -82,6 +86,7 @@ impl ServiceClient {
             address: address.to_owned(),
             agent,
             connect_time: CONNECT_TIME.into(),
+            is_direct: false.into(),
         }
     }
 
@@ -119,6 +124,10 @@ impl ServiceClient {
             CONNECT_TIME
         };
         outcome
+    }
+
+    pub fn configure(&self, services: &Services) {
+        self.is_direct.store(is_direct(services, &self.address), Relaxed);
     }
 
     pub fn connect_time(&self) -> Duration {
@@ -175,7 +184,7 @@ impl ServiceClient {
         if let Some(postponed) = answer::postponement(&response) {
             return Ok(postponed);
         }
-        Ok(answer::read_effect(number, &mut response))
+        Ok(answer::read_effect(number, self.is_direct.load(Relaxed), &mut response))
     }
 
     /// An ancestor's term has risen past `rejected`. The next attempt must not go beyond the term that the service has

@@ -195,14 +195,14 @@ impl ServiceCallers {
     pub fn call(
         &mut self,
         session: SessionId,
-        bundle: Option<BundleHash>,
+        setting: Option<(BundleHash, Arc<ClusterFile>)>,
         term: Term,
         call: Call,
         not_after: LeaseEnd,
     ) {
         let mailbox = self.mailbox.clone();
         let report = move |answer| mailbox.input(Input::Service { session, term, answer });
-        let Some(((caller, worker), bundle)) = self.sessions.get_mut(&session).zip(bundle) else {
+        let Some(((caller, worker), (bundle, file))) = self.sessions.get_mut(&session).zip(setting) else {
             return report(ServiceAnswer::Failed);
         };
         let caller = caller.clone();
@@ -212,7 +212,10 @@ impl ServiceCallers {
         worker.run(move || {
             caller.telemetry.metrics.calls.inc();
             let outcome = match (caller.service(&bundle), &call) {
-                (Ok(Some(service)), _) => caller.attempt(service, id, term, call, not_after, report.clone()),
+                (Ok(Some(service)), _) => {
+                    service.configure(&file.services);
+                    caller.attempt(service, id, term, call, not_after, report.clone())
+                }
                 (Ok(None), Call::Effect { .. }) => Err("the manifest grants no service".into()),
                 (Ok(None), _) => return report(ServiceAnswer::Position(None)),
                 (Err(why), _) => Err(why),

@@ -54,7 +54,7 @@ pub(super) fn send(
         false => agent.run(head.map(|()| body)),
     };
     match outcome {
-        Ok(response) => read_answer(response, secret.as_ref()),
+        Ok(response) => read_answer(response, secret.as_ref(), !service.has_retrying_gateway()),
         Err(error) => {
             // It may quote what the server has said.
             let why = masked(http::explain(&error).as_bytes(), secret.as_ref(), Text::Whole);
@@ -98,7 +98,7 @@ fn head(
     head.header("Idempotency-Key", format!("\"{}\"", request.key)).body(())
 }
 
-fn read_answer(mut response: Response<Body>, secret: Option<&Secret>) -> RequestEnd {
+fn read_answer(mut response: Response<Body>, secret: Option<&Secret>, is_direct: bool) -> RequestEnd {
     let mut body = Vec::new();
     let has_broken_off = answer::read_body(&mut response, &mut body).is_err();
     // The secret could not be found in a compressed body.
@@ -116,7 +116,7 @@ fn read_answer(mut response: Response<Body>, secret: Option<&Secret>) -> Request
         })
         .collect();
     let answer = HttpAnswer { status: response.status().as_u16(), headers, body: body.into(), is_cut };
-    RequestEnd::Answered { answer, has_broken_off, retry_after: answer::retry_after(&response) }
+    RequestEnd::Answered { answer, has_broken_off, retry_after: answer::retry_after(&response), is_direct }
 }
 
 fn masked(text: &[u8], secret: Option<&Secret>, kind: Text) -> String {

@@ -59,12 +59,22 @@ struct World {
     broken_conflicts: f64,
     /// Otherwise no host can fetch another's answer.
     fetches: bool,
+    /// The gateway repeats requests whatever the service says to a running key. Otherwise hosts are told if it does not.
+    always_repeats: bool,
 }
 
-fn told(number: Seq, status: u16, says_running: bool, retry_after: Option<Duration>) -> ServiceAnswer {
+fn told(
+    number: Seq,
+    status: u16,
+    says_running: bool,
+    is_direct: bool,
+    retry_after: Option<Duration>,
+) -> ServiceAnswer {
     let answer = ServiceAnswer::Effect { number, status, body: Bytes::new() };
     match status {
-        409 => ServiceAnswer::Conflict { answer: answer.into(), status, says_running, retry_after },
+        409 => {
+            ServiceAnswer::Conflict { answer: answer.into(), status, says_running, is_direct, retry_after }
+        }
         _ => answer,
     }
 }
@@ -87,6 +97,7 @@ impl World {
             faults: [0.0, 0.05, 0.3, 0.6][seed as usize % 4],
             broken_conflicts: 0.0,
             fetches: false,
+            always_repeats: false,
         };
         world.hosts[0].attempts.begin_term(Time::ZERO, Term(1), || Seq(0));
         world
@@ -125,12 +136,12 @@ impl World {
     /// Returns when the service answers, and how.
     fn serve(&mut self, effect: Seq) -> (u64, ServiceAnswer) {
         if self.work.get(&effect).is_some_and(|&(done, _)| done > self.ms) {
-            return (self.ms, told(effect, 409, self.says_running, self.retry_after));
+            return (self.ms, told(effect, 409, self.says_running, !self.always_repeats, self.retry_after));
         }
         let takes = self.pick(&[0, 2_000, 5_000, 7_000, 40_000, 200_000]) + self.delay();
         let new = (self.ms + takes, self.pick(&[201, 201, 202, 303, 409, 422]));
         let (done, status) = *self.work.entry(effect).or_insert(new);
-        (done.max(self.ms), told(effect, status, false, None))
+        (done.max(self.ms), told(effect, status, false, !self.always_repeats, None))
     }
 
     fn pass_gateway(&mut self, effect: Seq) -> (u64, ServiceAnswer) {
@@ -145,8 +156,7 @@ impl World {
         }
         let (done, answer) = self.serve(effect);
         match (self.random.random_range(0..5), answer) {
-            // With a bare 409 nobody could tell that the gateway had repeated the request.
-            (0, _) if self.says_running => self.serve(effect),
+            (0, _) if self.says_running || self.always_repeats => self.serve(effect),
             (1, _) => (self.ms, postponed(self.pick(&[502, 503, 504]))),
             (2, ServiceAnswer::Effect { number, status, body }) => {
                 (self.ms, ServiceAnswer::Broken(ServiceAnswer::Cut { number, status, body }.into()))
@@ -157,12 +167,13 @@ impl World {
 
     fn break_conflict(&mut self, whole: ServiceAnswer, number: Seq) -> ServiceAnswer {
         match whole {
-            ServiceAnswer::Conflict { status, retry_after, .. }
+            ServiceAnswer::Conflict { status, is_direct, retry_after, .. }
                 if self.broken_conflicts > 0.0 && self.random.random_bool(self.broken_conflicts) =>
             {
                 let answer = ServiceAnswer::Cut { number, status, body: Bytes::new() }.into();
                 ServiceAnswer::Broken(
-                    ServiceAnswer::Conflict { answer, status, says_running: false, retry_after }.into(),
+                    ServiceAnswer::Conflict { answer, status, says_running: false, is_direct, retry_after }
+                        .into(),
                 )
             }
             _ => whole,
@@ -274,22 +285,28 @@ impl World {
 
 #[test]
 fn the_app_gets_each_real_answer_in_order() {
-    run_schedules(0.0, false);
+    run_schedules(0.0, false, false);
 }
 
 #[test]
 fn the_app_gets_each_real_answer_although_conflicts_break_off() {
-    run_schedules(0.5, false);
+    run_schedules(0.5, false, false);
 }
 
 #[test]
 fn the_app_gets_each_real_answer_when_sources_fetch_them_from_each_other() {
-    run_schedules(0.2, true);
+    run_schedules(0.2, true, false);
 }
 
-fn run_schedules(broken_conflicts: f64, fetches: bool) {
+/// O924.
+#[test]
+fn the_app_gets_each_real_answer_behind_a_gateway_that_repeats_before_a_bare_409() {
+    run_schedules(0.0, true, true);
+}
+
+fn run_schedules(broken_conflicts: f64, fetches: bool, always_repeats: bool) {
     for seed in 0..3_000 {
-        let mut world = World { broken_conflicts, fetches, ..World::new(seed) };
+        let mut world = World { broken_conflicts, fetches, always_repeats, ..World::new(seed) };
         let moves = world.pick(&[0.0, 0.001, 0.005, 0.02]);
         while world.answered < Seq(EFFECTS) {
             world.tick(if world.ms < FAULTS_END_MS { moves } else { 0.0 });

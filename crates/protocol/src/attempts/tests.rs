@@ -34,10 +34,15 @@ impl Attempts {
     }
 
     fn believes_conflict(&mut self, now: u64, number: u64, says_running: bool) -> bool {
+        self.believes(now, number, says_running, true)
+    }
+
+    fn believes(&mut self, now: u64, number: u64, says_running: bool, is_direct: bool) -> bool {
         self.call(now, number);
         let real = ServiceAnswer::Effect { number: Seq(number), status: 409, body: Bytes::new() };
         let answer = Box::new(real.clone());
-        let conflict = ServiceAnswer::Conflict { answer, status: 409, says_running, retry_after: None };
+        let conflict =
+            ServiceAnswer::Conflict { answer, status: 409, says_running, is_direct, retry_after: None };
         self.on_answer(at(now), self.term, conflict) == Some(real)
     }
 
@@ -69,6 +74,44 @@ fn a_conflict_is_believed_at_once_unless_an_earlier_request_may_be_running() {
         source.call(1000, 1);
         source.on_answer(at(1005), Term(1), first);
         assert_eq!(source.believes_conflict(1006, 1, false), is_believed);
+    }
+}
+
+/// O924.
+#[test]
+fn behind_a_gateway_a_first_bare_conflict_is_doubted_for_as_long_as_a_request_may_run() {
+    let mut first = elected(0);
+    assert!(!first.believes(10, 1, false, false));
+    let mut second = first.hand_over(200, A, B);
+    for source in [&mut first, &mut second] {
+        assert_eq!([309, 310].map(|now| source.believes(now, 1, false, false)), [false, true]);
+    }
+}
+
+/// H1808.
+#[test]
+fn the_words_of_a_first_refusal_count_only_behind_a_gateway() {
+    for is_direct in [false, true] {
+        let mut source = elected(0);
+        source.call(0, 1);
+        let (real, retry_after) = (answer(422).into(), None);
+        let words =
+            ServiceAnswer::Conflict { answer: real, status: 422, says_running: true, is_direct, retry_after };
+        assert_eq!(source.on_answer(at(0), Term(1), words) == Some(answer(422)), is_direct);
+    }
+}
+
+/// O2760.
+#[test]
+fn an_elected_source_believes_no_202_or_rejection_until_earlier_ones_have_had_time_to_report() {
+    for status in [202, 422] {
+        for mut source in [elected(1), elected(1).hand_over(1, A, B)] {
+            let is_believed = [1, 2].map(|now| {
+                source.call(now, 1);
+                source.on_answer(at(now), source.term, answer(status)) == Some(answer(status))
+            });
+            assert_eq!(is_believed, [false, true]);
+        }
     }
 }
 

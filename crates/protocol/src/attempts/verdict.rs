@@ -12,7 +12,7 @@ pub(super) enum Overlap {
     None,
     /// One may have been running, as when its answer was lost.
     Possible,
-    /// A host was still waiting for an earlier one.
+    /// A host was still waiting for an earlier one, or the source was too new to have heard of that.
     Open,
 }
 

@@ -66,9 +66,9 @@ impl Repeats {
 }
 
 fn meaning(number: Seq, end: &RequestEnd) -> ServiceAnswer {
-    let (answer, has_broken_off, retry_after) = match *end {
-        RequestEnd::Answered { ref answer, has_broken_off, retry_after } => {
-            (answer, has_broken_off, retry_after)
+    let (answer, has_broken_off, retry_after, is_direct) = match *end {
+        RequestEnd::Answered { ref answer, has_broken_off, retry_after, is_direct } => {
+            (answer, has_broken_off, retry_after, is_direct)
         }
         RequestEnd::Unsent(_) | RequestEnd::Invalid(_) => return ServiceAnswer::Unhandled,
         RequestEnd::Lost(_) => return ServiceAnswer::Failed,
@@ -83,7 +83,8 @@ fn meaning(number: Seq, end: &RequestEnd) -> ServiceAnswer {
     };
     let says_running = status >= 400 && retry_after.is_some();
     if says_running || matches!(status, 409 | 423) {
-        meaning = ServiceAnswer::Conflict { answer: meaning.into(), status, says_running, retry_after };
+        meaning =
+            ServiceAnswer::Conflict { answer: meaning.into(), status, says_running, is_direct, retry_after };
     }
     if has_broken_off { ServiceAnswer::Broken(meaning.into()) } else { meaning }
 }

@@ -29,7 +29,7 @@ pub fn await_requests(stage: &mut Stage, count: usize) {
 
 pub fn status(status: u16) -> RequestEnd {
     let answer = HttpAnswer { status, ..HttpAnswer::default() };
-    RequestEnd::Answered { answer, has_broken_off: false, retry_after: None }
+    RequestEnd::Answered { answer, has_broken_off: false, retry_after: None, is_direct: true }
 }
 
 fn refused() -> RequestEnd {

@@ -51,7 +51,12 @@ fn an_errors_words_do_not_make_it_a_conflict_and_the_app_gets_its_headers() {
     end(
         &mut stage,
         1,
-        RequestEnd::Answered { answer: answer.clone(), has_broken_off: false, retry_after: None },
+        RequestEnd::Answered {
+            answer: answer.clone(),
+            has_broken_off: false,
+            retry_after: None,
+            is_direct: false,
+        },
     );
     let Some((Event::CallDone(result), _)) = stage.history().pop() else {
         panic!("the app has not been told")
@@ -71,13 +76,28 @@ fn a_conflict_is_an_answer_only_if_no_other_request_may_be_running() {
     assert_eq!(told(&mut stage), "1: 409, 2: 201");
 }
 
+/// O924.
+#[test]
+fn behind_a_gateway_a_first_conflict_is_no_answer() {
+    let (mut stage, _) = calling(&["call keyed"]);
+    let answer = HttpAnswer { status: 409, ..HttpAnswer::default() };
+    end(
+        &mut stage,
+        0,
+        RequestEnd::Answered { answer, has_broken_off: false, retry_after: None, is_direct: false },
+    );
+    await_requests(&mut stage, 2);
+    end(&mut stage, 1, status(201));
+    assert_eq!(told(&mut stage), "1: 201");
+}
+
 #[test]
 fn a_wait_that_the_service_asks_for_holds_across_a_handover() {
     let (mut stage, _) = calling(&["call keyed"]);
     let (answer, retry_after) =
         (HttpAnswer { status: 429, ..HttpAnswer::default() }, Some(Duration::from_secs(9)));
     let start = stage.now;
-    end(&mut stage, 0, RequestEnd::Answered { answer, has_broken_off: false, retry_after });
+    end(&mut stage, 0, RequestEnd::Answered { answer, has_broken_off: false, retry_after, is_direct: false });
     stage.move_to(1);
     await_requests(&mut stage, 2);
     assert_eq!((requests(&stage), (stage.now - start) / 1000), (vec![(0, 1), (1, 1)], 9));

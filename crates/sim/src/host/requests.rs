@@ -88,7 +88,12 @@ impl World {
         let (at, end) = match returns.filter(|_| fate != Fate::Dropped) {
             Some(at) => (
                 at,
-                RequestEnd::Answered { answer, has_broken_off, retry_after: is_running.then(|| ms(200)) },
+                RequestEnd::Answered {
+                    answer,
+                    has_broken_off,
+                    retry_after: is_running.then(|| ms(200)),
+                    is_direct: false,
+                },
             ),
             None => (leaves.min(*expires), RequestEnd::Lost("the connection broke".into())),
         };
