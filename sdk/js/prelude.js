@@ -164,8 +164,10 @@
   // Nothing waits for a call that an earlier version made.
   function callDone(number, ...details) {
     const [result, resolve] = [callResult(number, ...details), take(calls, number)];
-    if (resolve) resolve(result);
-    else app.then((main) => watched(main.inheritedCall?.(result)));
+    if (resolve) return void resolve(result);
+    // Loading may await a call that is queued behind this one.
+    if (!loaded && result.outcome === "unknown") result.giveUp();
+    app.then((main) => watched(main.inheritedCall?.(result)));
   }
 
   globalThis.statite = {

@@ -66,9 +66,10 @@ def settled(client: Client, earlier: list[bytes] | None = None) -> list[Result]:
             _, kind, _, value = requests[job]
             chain = [*chain, value] if kind == b"p" else [value]
             if status == DONE:
-                count, digest, _ = struct.unpack("<III", body)
-                expected = sum(each * 31**age for age, each in enumerate(reversed(chain[-count:]))) % 2**32
-                demand(1 <= count <= len(chain) and digest == expected, f"job {job} has a wrong result")
+                count, digest, has_lost_state = struct.unpack("<III", body)
+                chain = [value] if has_lost_state else chain
+                expected = sum(each * 31**age for age, each in enumerate(reversed(chain))) % 2**32
+                demand(count == len(chain) and digest == expected, f"job {job} has a wrong result")
     return ended
 
 

@@ -132,7 +132,7 @@ impl Instance {
                 self.call(store, &self.answer, (effect.0, u32::from(status), len))
             }
             Event::JobDone(result) => {
-                let JobResult { job, status, body } = store.data().state.jobs.as_told(result);
+                let JobResult { job, status, body, .. } = store.data().state.jobs.as_told(result);
                 self.call(store, &self.job_done, (job.0, status as u32, body.len() as u32))
             }
             Event::CallDone(result) => {

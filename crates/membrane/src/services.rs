@@ -33,7 +33,7 @@ impl Membrane {
             Ok(head) => head,
             Err(declined) => return Ok(Err(declined)),
         };
-        let (open, spent) = (self.open_calls, &mut self.turn.spent);
+        let (open, spent) = (&self.open_calls, &mut self.turn.spent);
         let (calls, bytes) = (spent.calls + 1, spent.call_bytes + raw.body.len());
         let has_room = open.count + calls <= MOST_OPEN_CALLS && open.bytes + bytes <= MOST_OPEN_CALL_BYTES;
         let number =
@@ -81,6 +81,8 @@ impl Membrane {
         }
         self.charge_emitted_bytes(0)?;
         self.turn.emitted.push(Emission::GiveUp(Seq(call)));
+        let open = &mut self.open_calls;
+        open.count -= open.unknown.extract_if(.., |it| it.0 == call).count();
         Ok(())
     }
 

@@ -36,7 +36,7 @@ const CALL_DONE: &str =
 fn calls_are_numbered_and_declined_alike_on_a_copy_that_knows_nothing_of_the_ledger() {
     let bundle = calling("s", CALL_DONE);
     let [mut source, mut copy] = [Engine::Cranelift, Engine::Winch].map(|engine| started(&bundle, engine));
-    source.set_open_calls(OpenCalls { last: Seq(7), count: MOST_OPEN_CALLS - 3, bytes: 0 });
+    source.set_open_calls(OpenCalls { last: Seq(7), count: MOST_OPEN_CALLS - 3, ..OpenCalls::default() });
     let most = MAX_CALL_BODY as u64;
     for (len, returned) in [(most + 1, -1), (most, 8), (most, 9), (most, -2), (0, 10), (0, -2)] {
         let turn = record(&mut source, &input(len)).unwrap();

@@ -38,7 +38,7 @@ fn jobs_are_declined_beyond_their_limits_on_any_copy_and_each_is_answered_once()
     let mut wasm = restored(&bundle, Engine::Winch, &wasm.image().unwrap());
     assert_eq!([16 * 8 + 1, 0, 0].map(|len| said(&mut wasm, len)), [[-2], [17], [-2]]);
 
-    let done = Event::JobDone(JobResult { job: Seq(1), status: JobStatus::Done, body: "".into() });
+    let done = Event::JobDone(JobResult::new(Seq(1), JobStatus::Done, ""));
     assert_eq!([(); 2].map(|()| record(&mut wasm, &done).unwrap().said()), [vec![1], vec![]]);
     assert_eq!(said(&mut wasm, most), [18]);
     assert_eq!(said(&mut started(&with_jobs("[workers.other]"), Engine::Cranelift), 0), [-4]);
@@ -89,7 +89,7 @@ fn faulty(extra: &str) -> Bundle {
 const WITH_STEPS: &str = r#"(func (export "statite_retry") (param i32) (result i32) (i32.const 0))"#;
 
 fn result() -> Event {
-    Event::JobDone(JobResult { job: Seq(1), status: JobStatus::Done, body: "\x07".into() })
+    Event::JobDone(JobResult::new(Seq(1), JobStatus::Done, "\x07"))
 }
 
 fn removal() -> Event {

@@ -44,13 +44,22 @@ impl NewCall {
 
 /// What an app needs in order to number its calls and keep within the limits. A call is open until the app has had its
 /// result, and one whose outcome is unknown until the app has given it up.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct OpenCalls {
     /// The last call that the app has made, open or not.
     pub last: Seq,
     pub count: usize,
     /// Of the bodies that may still be sent.
     pub bytes: usize,
+    /// Those that end as soon as the app gives them up.
+    pub unknown: Vec<Seq>,
+}
+
+/// A version of an app, by both of the things that a service's list may name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AppVersion {
+    pub name: String,
+    pub bundle: BundleHash,
 }
 
 /// Each call has exactly one, but an upgraded app is told again of an unknown call that has not been given up.
@@ -87,8 +96,10 @@ pub struct CallRequest {
     pub number: Seq,
     /// The value of `Idempotency-Key`, without quotes.
     pub key: String,
-    /// The version of the app that runs, which the operator must have allowed to use the service.
+    /// The version of the app that runs.
     pub bundle: BundleHash,
+    /// The version that made the call, if that has been replaced. Whichever made it must be allowed to use the service.
+    pub maker: Option<AppVersion>,
     pub call: NewCall,
     /// The host ends the request after this long, connecting included.
     pub within: Duration,
@@ -102,7 +113,7 @@ pub enum RequestEnd {
     Answered { answer: HttpAnswer, has_broken_off: bool, retry_after: Option<Duration>, is_direct: bool },
     /// No byte of the request was written, as when the service cannot be reached or its secret is missing.
     Unsent(String),
-    /// The same, and no host could ever send it.
+    /// The same, and no host is to try again.
     Invalid(String),
     /// Some of it may have been written, and no status came.
     Lost(String),

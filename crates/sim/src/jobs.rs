@@ -56,6 +56,6 @@ impl WorkerState {
         }
         self.digest = self.digest.chain(&run.args);
         let status = if traps(&run.args) { JobStatus::Failed } else { JobStatus::Done };
-        JobResult { job: run.job, status, body: wire::encode(self) }
+        JobResult::new(run.job, status, wire::encode(self))
     }
 }

@@ -99,7 +99,7 @@ impl Supervisor {
         if !is_warm_up && !self.is_stopped() {
             self.dependencies.telemetry.metrics.jobs.count(status);
         }
-        WorkerProgress::Ran(JobResult { job, status, body })
+        WorkerProgress::Ran(JobResult::new(job, status, body))
     }
 
     /// Only for use during an order, when no other can be waiting.

@@ -41,6 +41,7 @@ use crate::{bundles, machine};
 /// How long an attempt lasts at least, besides the time to connect.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
 const READ_TIME: Duration = Duration::from_secs(2);
+const SLOW_DISK: &str = "this host's disk is too slow to give the service's secret";
 const TOO_MANY_REQUESTS: &str = "this host has too many unanswered requests open";
 
 pub(crate) struct ServiceCallers {
@@ -169,23 +170,32 @@ impl ServiceCallers {
             return report(RequestEnd::Unsent(TOO_MANY_REQUESTS.into()));
         };
         let (bundles, engine, secrets) = (self.bundles.clone(), self.engine, self.secrets.clone());
-        let (name, hash) = (request.call.service.clone(), request.bundle);
-        let look_up = move || -> Result<_, String> {
-            let bundle = find_bundle(&bundles, engine, &hash)?;
-            let service = service_for(&file.services, &name, &bundle.manifest().name, hash)?;
-            Ok((service.clone(), named::read_secret_of(service, &secrets)?))
+        let (name, hash, maker) = (request.call.service.clone(), request.bundle, request.maker.clone());
+        let look_up = move || -> Result<_, RequestEnd> {
+            let service = match maker {
+                // No upgrade can put this right any more, and later calls would wait for good.
+                Some(it) => {
+                    service_for(&file.services, &name, &it.name, it.bundle).map_err(RequestEnd::Invalid)?
+                }
+                None => {
+                    let bundle =
+                        find_bundle(&bundles, engine, &hash).map_err(|why| RequestEnd::Unsent(why.into()))?;
+                    service_for(&file.services, &name, &bundle.manifest().name, hash)
+                        .map_err(RequestEnd::Unsent)?
+                }
+            };
+            Ok((service.clone(), named::read_secret_of(service, &secrets).map_err(RequestEnd::Unsent)?))
         };
         let (found, finding) = crossbeam_channel::bounded(1);
         self.reader.run(move || _ = found.send(look_up()));
-        let send = move || -> Result<RequestEnd, String> {
+        let send = move || -> Result<RequestEnd, RequestEnd> {
             let found = finding.recv_timeout(READ_TIME.min(request.within));
-            let (service, secret) =
-                found.or(Err("this host's disk is too slow to give the service's secret"))??;
+            let (service, secret) = found.or(Err(RequestEnd::Unsent(SLOW_DISK.into())))??;
             gate::hang_up_on(permit.hang_up());
             Ok(named::send(&service, secret.as_ref(), &request, until))
         };
         let report_end = report.clone();
-        let run = move || report_end(send().unwrap_or_else(RequestEnd::Unsent));
+        let run = move || report_end(send().unwrap_or_else(|end| end));
         if let Err(error) = thread::Builder::new().name("request".into()).spawn(run) {
             report(RequestEnd::Unsent(error.to_string()));
         }

@@ -3,7 +3,7 @@
 
 use std::{mem, sync::Arc};
 
-use statite_protocol::{BundleHash, Emission, Event, Trap};
+use statite_protocol::{AppVersion, BundleHash, Emission, Event, Trap};
 
 use super::Wasm;
 use crate::{
@@ -138,6 +138,9 @@ impl Wasm {
         if !has_timers {
             state.timers = Default::default();
         }
+        let bundle = self.program.bundle();
+        let version = AppVersion { name: bundle.manifest().name.clone(), bundle: bundle.hash() };
+        new.replaced = Some((version, turn.spent.calls));
         new.membrane().state = state;
         new.membrane().tickets = Some(Default::default());
         trade_bindings_and_tape(self, new);

@@ -1,13 +1,13 @@
 //! The open calls to named services. Each service has its own queue, and only the first call of a queue is ever sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_sky::SkyTime;
 
-use super::REJECTED_FROM;
-use crate::{CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Position, Seq};
+use super::{REJECTED_FROM, Step};
+use crate::{AppVersion, CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Position, Seq};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Calls {
@@ -29,6 +29,9 @@ pub(crate) struct OpenCall {
     pub is_told: bool,
     /// How many later versions of the app have had to be told again.
     pub retellings: u32,
+    /// The version of the app that made it, once that has been replaced.
+    #[serde(default, with = "crate::wire::since7")]
+    pub maker: Option<AppVersion>,
 }
 
 /// A source is about to send a call. Nobody else may, unless that source lets go of it.
@@ -54,6 +57,10 @@ impl OpenCall {
     pub fn is_unknown(&self) -> bool {
         matches!(self.outcome, Some(CallOutcome::Unknown(_)))
     }
+
+    fn may_be_given_up(&self) -> bool {
+        self.is_unknown() && (self.is_told || self.retellings > 0)
+    }
 }
 
 impl CallOutcome {
@@ -73,7 +80,9 @@ impl Calls {
 
     pub fn summary(&self) -> OpenCalls {
         let bytes = self.open.values().map(|it| it.call.body.len()).sum();
-        OpenCalls { last: self.last, count: self.open.len(), bytes }
+        let unknown =
+            self.open.iter().filter(|(_, it)| it.may_be_given_up()).map(|(&call, _)| call).collect();
+        OpenCalls { last: self.last, count: self.open.len(), bytes, unknown }
     }
 
     /// The calls that are unknown, or would be after a restore.
@@ -108,9 +117,19 @@ impl Calls {
         untold.filter_map(|(&number, open)| Some((number, open, open.outcome.as_ref()?)))
     }
 
+    /// Those that it can be given now. One service's results come in the order of its calls.
+    pub(crate) fn due(&self) -> impl Iterator<Item = (Seq, &OpenCall, &CallOutcome)> {
+        let mut awaited = BTreeSet::new();
+        self.open.iter().filter(|(_, it)| !it.is_told).filter_map(move |(&number, open)| {
+            awaited.extend(open.outcome.is_none().then_some(&open.call.service));
+            Some((number, open, open.outcome.as_ref()?)).filter(|_| !awaited.contains(&open.call.service))
+        })
+    }
+
     /// Whether the app will be given a result without doing anything more.
     pub(crate) fn are_under_way(&self) -> bool {
-        self.iter().any(|(_, it, behind)| !it.is_told && (it.outcome.is_some() || behind.is_none()))
+        self.due().next().is_some()
+            || self.iter().any(|(_, it, behind)| it.outcome.is_none() && behind.is_none())
     }
 
     /// Whether this host alone may know how some call has ended.
@@ -118,10 +137,29 @@ impl Calls {
         self.pending().any(|it| it.claim.is_some_and(|(claim, _)| claim.host == host))
     }
 
-    pub(super) fn make(&mut self, call: &NewCall, digest: Digest) {
+    /// Applies what a turn has done to the calls, if anything.
+    pub(crate) fn step(&mut self, step: &Step) {
+        match step {
+            Step::Call(made) => self.make(&made.0, made.1),
+            Step::CallTold(call) => self.tell(*call),
+            Step::CallGivenUp(call) => self.give_up(*call),
+            Step::Upgraded(_) => self.tell_again(),
+            _ => {}
+        }
+    }
+
+    /// The calls up to `last` are that version's, or an even earlier one's.
+    pub(super) fn attribute(&mut self, version: &AppVersion, last: Seq) {
+        for (_, open) in self.open.range_mut(..=last) {
+            open.maker.get_or_insert_with(|| version.clone());
+        }
+    }
+
+    fn make(&mut self, call: &NewCall, digest: Digest) {
         self.last = self.last.next();
-        let (call, claim, outcome) = (call.clone(), None, None);
-        let open = OpenCall { call, digest, deadline: None, claim, outcome, is_told: false, retellings: 0 };
+        let (call, claim, outcome, maker) = (call.clone(), None, None, None);
+        let open =
+            OpenCall { call, digest, deadline: None, claim, outcome, is_told: false, retellings: 0, maker };
         self.open.insert(self.last, open);
     }
 
@@ -158,14 +196,14 @@ impl Calls {
         }
     }
 
-    pub(super) fn give_up(&mut self, call: Seq) {
-        if self.open.get(&call).is_some_and(|it| it.is_unknown() && (it.is_told || it.retellings > 0)) {
+    fn give_up(&mut self, call: Seq) {
+        if self.open.get(&call).is_some_and(OpenCall::may_be_given_up) {
             self.open.remove(&call);
         }
     }
 
     /// A new version of the app may not know what holds up its queues.
-    pub(super) fn tell_again(&mut self) {
+    fn tell_again(&mut self) {
         for open in self.open.values_mut().filter(|it| it.is_told) {
             (open.is_told, open.retellings) = (false, open.retellings + 1);
         }

@@ -172,9 +172,11 @@ impl Sender {
         self.may_have_arrived |= has_written;
         self.unsent = (!has_written).then(|| (self.unsent.map_or(now, |(first, _)| first), now));
         self.outcome = match (end, &mut self.repeats) {
-            (RequestEnd::Invalid(why), _) if !self.may_have_arrived && self.open.is_empty() => {
-                Some(CallOutcome::NotSent(why))
-            }
+            (RequestEnd::Invalid(why), _) if self.open.is_empty() => Some(if self.may_have_arrived {
+                CallOutcome::Unknown(why)
+            } else {
+                CallOutcome::NotSent(why)
+            }),
             (end, Some(repeats)) => {
                 repeats.on_end(now, &mut self.attempts, self.claim, id, end).map(CallOutcome::Answered)
             }

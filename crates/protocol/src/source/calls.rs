@@ -62,7 +62,7 @@ impl CallQueues {
     /// Calls `push` with each result that the app has yet to be given.
     pub fn queue_results(&mut self, committed: &Ledger, mut push: impl FnMut(Event)) {
         self.queued.retain(|&(call, _)| committed.calls.get(call).is_some());
-        for (call, open, outcome) in committed.calls.untold() {
+        for (call, open, outcome) in committed.calls.due() {
             if self.queued.insert((call, open.retellings)) {
                 push(Event::CallDone(Box::new(CallResult { call, outcome: outcome.clone() })));
             }
@@ -167,6 +167,7 @@ impl Pending {
                 number,
                 key,
                 bundle,
+                maker: open.maker.clone(),
                 call,
                 within,
             })));
@@ -223,13 +224,11 @@ fn sender_is_lost() -> CallOutcome {
 /// Whether a call up to `last` is likely to have its result soon: it has an outcome, or has not been tried in vain here.
 pub(crate) fn expects_result(ctx: &Context, committed: &Ledger, last: Seq) -> bool {
     let senders = ctx.host.senders.get(&ctx.session);
-    committed.calls.iter().take_while(|&(call, ..)| call <= last).any(|(call, open, behind)| {
-        match open.outcome {
-            Some(_) => !open.is_told && committed.closure == Closure::Open && committed.suspension.is_none(),
-            None => {
-                let sender = open.claim.and_then(|(_, at)| senders?.get(call, at.term));
-                behind.is_none() && !sender.is_some_and(|it| it.is_failing(ctx.now))
-            }
-        }
-    })
+    let is_running = committed.closure == Closure::Open && committed.suspension.is_none();
+    let is_due = is_running && committed.calls.due().any(|(call, ..)| call <= last);
+    is_due
+        || committed.calls.iter().take_while(|&(call, ..)| call <= last).any(|(call, open, behind)| {
+            let sender = open.claim.and_then(|(_, at)| senders?.get(call, at.term));
+            open.outcome.is_none() && behind.is_none() && !sender.is_some_and(|it| it.is_failing(ctx.now))
+        })
 }

@@ -1,5 +1,5 @@
-//! Events that wait for their turn. Clients take turns, so one with a backlog cannot starve another,
-//! and events that are not inputs go before all of them.
+//! Events that wait for their turn. Clients take turns, so one with a backlog cannot starve another. The results of jobs
+//! and calls alternate with inputs, since an app can keep up a stream of them. Any other event goes first.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,6 +11,9 @@ use crate::{ClientId, Event};
 #[derive(Default)]
 pub(super) struct Queue {
     urgent: VecDeque<Event>,
+    results: VecDeque<Event>,
+    /// If both wait, an input goes before the next result.
+    is_inputs_turn: bool,
     inputs: BTreeMap<ClientId, VecDeque<Bytes>>,
     /// Clients that have been served, the most recent last. A round robin by client number would restart after each
     /// turn of a client that is never held, and starve often-held clients with high numbers.
@@ -27,7 +30,10 @@ impl Queue {
     pub fn len(&self) -> usize {
         let free = self.inputs.iter().filter(|(client, _)| !self.held.contains(client));
         let passing = self.passes.is_some_and(|it| self.is_held(it) && self.count(it) > 0);
-        self.urgent.len() + usize::from(passing) + free.map(|(_, payloads)| payloads.len()).sum::<usize>()
+        self.urgent.len()
+            + self.results.len()
+            + usize::from(passing)
+            + free.map(|(_, payloads)| payloads.len()).sum::<usize>()
     }
 
     pub fn hold(&mut self, must_wait: impl Fn(ClientId) -> bool) {
@@ -55,6 +61,7 @@ impl Queue {
     pub fn push_back(&mut self, event: Event) {
         match event {
             Event::Input { client, payload } => self.inputs.entry(client).or_default().push_back(payload),
+            Event::JobDone(_) | Event::CallDone(_) => self.results.push_back(event),
             event => self.urgent.push_back(event),
         }
     }
@@ -66,7 +73,7 @@ impl Queue {
         is_new
     }
 
-    /// The events that are not inputs.
+    /// The events that are neither inputs nor results.
     pub fn urgent(&self) -> impl Iterator<Item = &Event> {
         self.urgent.iter()
     }
@@ -75,10 +82,17 @@ impl Queue {
         self.urgent.retain(|event| !matches!(event, Event::Joined { .. }));
     }
 
-    /// Puts back an event that was taken and not run.
+    /// Puts back an event that was taken and not run. Its kind has the turn back too.
     pub fn push_front(&mut self, event: Event) {
         match event {
-            Event::Input { client, payload } => self.inputs.entry(client).or_default().push_front(payload),
+            Event::Input { client, payload } => {
+                self.is_inputs_turn = true;
+                self.inputs.entry(client).or_default().push_front(payload)
+            }
+            Event::JobDone(_) | Event::CallDone(_) => {
+                self.is_inputs_turn = false;
+                self.results.push_front(event)
+            }
             event => self.urgent.push_front(event),
         }
     }
@@ -91,22 +105,28 @@ impl Queue {
 
     pub fn pop_front(&mut self) -> Option<Event> {
         self.urgent.pop_front().or_else(|| {
-            let is_free = |client| self.passes == Some(client) || !self.held.contains(&client);
-            let waiting =
-                self.inputs.iter_mut().filter(|(client, payloads)| !payloads.is_empty() && is_free(**client));
-            let place = |client| {
-                let served = self.served.iter().position(|&it| it == client);
-                (self.passes != Some(client), self.next != Some(client), served)
-            };
-            let (&client, payloads) = waiting.min_by_key(|(client, _)| place(**client))?;
-            self.next.take_if(|it| *it == client);
-            self.passes.take_if(|it| *it == client);
-            if self.served.last() != Some(&client) {
-                self.served.retain(|&it| it != client);
-                self.served.push(client);
-            }
-            Some(Event::Input { client, payload: payloads.pop_front()? })
+            let input = if self.is_inputs_turn || self.results.is_empty() { self.pop_input() } else { None };
+            self.is_inputs_turn = input.is_none();
+            input.or_else(|| self.results.pop_front())
         })
+    }
+
+    fn pop_input(&mut self) -> Option<Event> {
+        let is_free = |client| self.passes == Some(client) || !self.held.contains(&client);
+        let waiting =
+            self.inputs.iter_mut().filter(|(client, payloads)| !payloads.is_empty() && is_free(**client));
+        let place = |client| {
+            let served = self.served.iter().position(|&it| it == client);
+            (self.passes != Some(client), self.next != Some(client), served)
+        };
+        let (&client, payloads) = waiting.min_by_key(|(client, _)| place(**client))?;
+        self.next.take_if(|it| *it == client);
+        self.passes.take_if(|it| *it == client);
+        if self.served.last() != Some(&client) {
+            self.served.retain(|&it| it != client);
+            self.served.push(client);
+        }
+        Some(Event::Input { client, payload: payloads.pop_front()? })
     }
 
     pub fn into_inputs(self) -> impl Iterator<Item = (ClientId, Vec<Bytes>)> {
@@ -130,6 +150,21 @@ mod tests {
             .for_each(|it| queue.push_back(it));
         let order: Vec<_> = std::iter::from_fn(|| queue.pop_front()).collect();
         assert_eq!(order, [joined, input(1), input(2), input(1), input(1)]);
+    }
+
+    /// H2648.
+    #[test]
+    fn results_alternate_with_inputs_even_if_each_batch_runs_only_its_first_event() {
+        let input = Event::Input { client: ClientId(1), payload: Bytes::new() };
+        let result = Event::JobDone(crate::JobResult::cancelled(crate::Seq(1)));
+        let mut queue = Queue::default();
+        [&result, &result, &result, &input, &input].into_iter().for_each(|it| queue.push_back(it.clone()));
+        let ran = std::iter::from_fn(|| {
+            let (first, second) = (queue.pop_front(), queue.pop_front());
+            second.into_iter().for_each(|it| queue.push_front(it));
+            first
+        });
+        assert_eq!(Vec::from_iter(ran), [&result, &input, &result, &input, &result].map(Event::clone));
     }
 
     /// O1670.

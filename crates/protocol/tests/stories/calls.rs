@@ -249,7 +249,7 @@ fn a_restored_session_keeps_the_answers_of_its_save_and_takes_every_other_call_f
     let mut saved = BaseMetadata::default();
     saved.ledger = stage.ledger().clone();
     let restored = saved.into_restored().ledger.calls;
-    assert_eq!(restored.summary(), OpenCalls { last: Seq(4), count: 4, bytes: 0 });
+    assert_eq!(restored.summary(), OpenCalls { last: Seq(4), count: 4, bytes: 0, unknown: Vec::new() });
     assert_eq!(restored.without_known_outcome(), [2, 3, 4].map(Seq));
 }
 

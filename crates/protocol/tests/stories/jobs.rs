@@ -47,7 +47,7 @@ fn a_result_from_the_other_side_of_a_recovery_is_ignored() {
         stage.hosts[0].job_time = (100, 0);
         stage.send(pid, "job");
         stage.settle(pid);
-        let result = JobResult { job: Seq(1), status: JobStatus::Done, body: "passed on".into() };
+        let result = JobResult::new(Seq(1), JobStatus::Done, "passed on");
         let message = MemberMessage::Job { reformed, worker: 0, message: JobMessage::Finished(result) };
         let [to, from, _] = stage.spec.founders;
         let message = PeerMessage { session: stage.spec.id(), body: PeerBody::Member { from, to, message } };

@@ -30,7 +30,7 @@ impl JobHistory {
         self.cancelled_through = self.last();
     }
 
-    pub fn answer(&mut self, JobResult { job, status, body }: &JobResult) -> Checked {
+    pub fn answer(&mut self, JobResult { job, status, body, .. }: &JobResult) -> Checked {
         ensure!((Seq(1)..=self.last()).contains(job), OneResultPerJob, "job {job} was never submitted");
         let place = job.0 as usize - 1;
         let is_repeat = std::mem::replace(&mut self.jobs[place].1, true);

@@ -23,7 +23,7 @@ fn send_to(port: u16, entry: &str, call: NewCall, within: Duration) -> RequestEn
     let service =
         toml::from_str(&format!("url = 'http://127.0.0.1:{port}/api'\napps = []\n{entry}")).unwrap();
     let (session, id, number, key) = (SessionId([1; 16]), RequestId(1), Seq(1), "key".into());
-    let request = CallRequest { session, id, number, key, bundle: [0; 32], call, within };
+    let request = CallRequest { session, id, number, key, bundle: [0; 32], maker: None, call, within };
     let secret = read_secret_of(&service, secrets.path()).unwrap();
     let sender = thread::spawn(move || send(&service, secret.as_ref(), &request, Instant::now() + within));
     sender.join().unwrap()

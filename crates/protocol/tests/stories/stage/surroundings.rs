@@ -173,7 +173,7 @@ impl statite_simhost::Host for Surroundings<'_> {
         let (now, host) = (self.stage.now, self.host());
         let (running, waiting) = if run.is_some() { host.job_time } else { (0, 0) };
         host.jobs.extend(run.as_ref().map(|run| run.job));
-        let result = run.map(|run| JobResult { job: run.job, status: JobStatus::Done, body: run.args });
+        let result = run.map(|run| JobResult::new(run.job, JobStatus::Done, run.args));
         let progress = result.map_or(WorkerProgress::RanNothing, WorkerProgress::Ran);
         let report =
             WorkerReport { worker, running: Duration::from_millis(running), memory_bytes: 0, progress };
