@@ -63,6 +63,7 @@ pub fn exercise(machine: &mut Machine<Wasm>) -> Ran {
         is_backlog: false,
         holds_timers: false,
         sky_time: Default::default(),
+        version: statite_protocol::ProtocolVersion::SEVEN,
         upgrade: None,
     })
 }

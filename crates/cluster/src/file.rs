@@ -199,6 +199,9 @@ impl ClusterFile {
 pub(crate) fn read(path: &Path) -> Result<(ClusterFile, Option<SignedPart>), FileError> {
     let (text, signed) = signature_line::split(&read_text(path)?);
     let mut file: ClusterFile = toml::from_str(&text).map_err(|error| wrong(path, error))?;
+    if file.protocol < ProtocolVersion::SEVEN && file.services.values().any(crate::Service::needs_version_7) {
+        return Err(wrong(path, "`retrying_gateway` and `secret_part` need `statite cluster raise 7` first"));
+    }
     file.sky.embed_files(path.parent().unwrap_or(path)).map_err(|error| wrong(path, error))?;
     Ok((file, signed))
 }

@@ -96,6 +96,11 @@ impl Service {
         self.0.retrying_gateway != Some(false)
     }
 
+    /// A build of version 6 would refuse the whole file.
+    pub(crate) fn needs_version_7(&self) -> bool {
+        self.0.retrying_gateway.is_some() || self.0.secret_part.is_some()
+    }
+
     /// The headers that the operator adds to each call, besides the secret's.
     pub fn headers(&self) -> &BTreeMap<String, String> {
         &self.0.headers

@@ -52,6 +52,7 @@ impl Pair {
             is_backlog: false,
             holds_timers: false,
             sky_time: Default::default(),
+            version: statite_protocol::ProtocolVersion::SEVEN,
         };
         let ran = source.run_while(batch, || false);
         follower.replay(&Entry { position, kind: EntryKind::Turns, data: ran.data.clone() }).unwrap();

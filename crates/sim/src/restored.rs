@@ -43,6 +43,7 @@ impl Original {
             is_backlog: false,
             holds_timers: true,
             sky_time: Default::default(),
+            version: statite_protocol::ProtocolVersion::SEVEN,
         });
         for (step, _) in ran.outcome.steps() {
             if let Step::Job(job) = step {

@@ -269,6 +269,7 @@ fn next_batch(machine: &Machine<Wasm>, events: Vec<Event>) -> Batch {
         is_backlog: false,
         holds_timers: false,
         sky_time: Default::default(),
+        version: statite_protocol::ProtocolVersion::SEVEN,
     }
 }
 

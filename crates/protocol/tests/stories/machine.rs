@@ -28,6 +28,7 @@ pub fn batch<A>(machine: &Machine<A>, events: Vec<Event>) -> Batch {
         is_backlog: false,
         holds_timers: false,
         sky_time: Default::default(),
+        version: statite_protocol::ProtocolVersion::SEVEN,
         upgrade: None,
     }
 }

@@ -116,6 +116,10 @@ impl History {
 
     pub fn extend(&mut self, entry: &Entry, requests: &OperatorRequests) -> Checked {
         self.end = entry.position;
+        if let (EntryKind::Crew, Ok(crew)) = (entry.kind, wire::decode::<statite_protocol::Crew>(&entry.data))
+        {
+            self.jobs.on_version(crew.version);
+        }
         if entry.kind != EntryKind::Turns || entry.data.is_empty() {
             return Ok(());
         }

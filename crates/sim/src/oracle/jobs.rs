@@ -1,7 +1,7 @@
 //! Each job in history has one result, in its worker's order, and that result is of the job's own arguments.
 
 use bytes::Bytes;
-use statite_protocol::{Digest, JobResult, JobStatus, NewJob, Seq, wire};
+use statite_protocol::{Digest, JobResult, JobStatus, NewJob, ProtocolVersion, Seq, wire};
 
 use crate::jobs::{WorkerState, traps};
 use crate::report::{Checked, ensure};
@@ -11,6 +11,10 @@ pub struct JobHistory {
     /// Job 1 first, each with whether it has had its result.
     jobs: Vec<(NewJob, bool)>,
     cancelled_through: Seq,
+    /// The last job from before the session reached version 7. A log of version 6 does not say where a state began.
+    strict_after: Option<Seq>,
+    /// By worker, where the state of its last successful job began.
+    since: [Seq; 2],
 }
 
 impl JobHistory {
@@ -24,6 +28,10 @@ impl JobHistory {
 
     pub fn submit(&mut self, job: NewJob) {
         self.jobs.push((job, false));
+    }
+
+    pub fn on_version(&mut self, version: ProtocolVersion) {
+        self.strict_after = self.strict_after.or((version >= ProtocolVersion::SEVEN).then_some(self.last()));
     }
 
     pub fn on_upgrade(&mut self) {
@@ -47,6 +55,18 @@ impl JobHistory {
             JobStatus::Unavailable => true,
         };
         ensure!(is_possible, OneResultPerJob, "job {job} cannot have ended as {status:?}, with {body:?}");
+        let worker = *worker;
+        if let (JobStatus::Done, Ok(WorkerState { since, .. })) = (status, wire::decode(body)) {
+            let before = std::mem::replace(&mut self.since[usize::from(worker)], since);
+            let chain_begins =
+                self.jobs[..=place].iter().rposition(|(it, _)| it.worker == worker && !it.continues);
+            let is_strict = self.strict_after.is_some_and(|it| chain_begins >= Some(it.0 as usize));
+            ensure!(
+                !is_strict || since == *job || since == before,
+                OneResultPerJob,
+                "job {job} ran on the state from job {since} on, and the one before it on that from job {before} on"
+            );
+        }
         Ok(())
     }
 
