@@ -278,6 +278,31 @@ fn a_new_version_is_told_of_an_unknown_call_and_gets_the_answers_of_the_old_ones
     assert_eq!(stage.requests[2].1.bundle, [2; 32]);
 }
 
+/// O2641.
+#[test]
+fn a_new_version_that_inherits_a_result_as_a_kept_event_is_not_told_again() {
+    let (mut stage, _) = calling(&["call orders"]);
+    let defect = Defect { on: |event| matches!(event, Event::CallDone(_)), depends_on_host: false };
+    stage.hosts.iter_mut().for_each(|host| host.defect = Some(defect));
+    end(&mut stage, 0, status(502));
+    stage.await_state(|it| matches!(it, State::Suspended { .. }));
+    stage.hosts.iter_mut().for_each(|host| host.defect = None);
+    upgrade(&mut stage, 1, [2; 32]);
+    stage.resume(Resume::default());
+    stage.run(1000);
+    assert_eq!(told(&mut stage), "1: unknown");
+}
+
+/// O2646.
+#[test]
+fn a_call_that_ends_in_the_queue_has_its_result_after_the_earlier_ones_of_its_own_service() {
+    let (mut stage, _) = calling(&["call orders", "call orders 500", "call other"]);
+    stage.run(1000);
+    end(&mut stage, 1, status(200));
+    end(&mut stage, 0, status(201));
+    assert_eq!(told(&mut stage), "3: 200, 1: 201, 2: not sent");
+}
+
 #[test]
 fn an_unknown_call_is_given_up_with_the_event_that_an_operator_drops() {
     let (mut stage, _) = calling(&["call orders", "call orders"]);

@@ -90,6 +90,12 @@ impl History {
         Ok(history)
     }
 
+    /// The session's own entries begin at this version.
+    pub fn at(mut self, version: statite_protocol::ProtocolVersion) -> Self {
+        self.jobs.on_version(version);
+        self
+    }
+
     pub fn end(&self) -> Position {
         self.end
     }

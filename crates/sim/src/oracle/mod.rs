@@ -19,7 +19,7 @@ use bytes::Bytes;
 use statite_protocol::wire::{self, Emit, HostMessage};
 use statite_protocol::{
     Call, ClientId, Closure, Crew, Digest, Entry, EntryKind, HostId, Index, Note, Policy, Position,
-    Recording, Seq, Term,
+    ProtocolVersion, Recording, Seq, Term,
 };
 
 use self::entries::Entries;
@@ -38,6 +38,7 @@ pub type ClientProcess = (usize, ClientId);
 pub struct Oracle {
     pub requests: OperatorRequests,
     policy: Policy,
+    first_version: ProtocolVersion,
     entries: Entries,
     /// The log of the session that this one was restored from, if any.
     original: Vec<Entry>,
@@ -77,13 +78,14 @@ struct Abandoned {
 }
 
 impl Oracle {
-    pub fn new(policy: Policy, forgets: bool) -> Self {
+    pub fn new(policy: Policy, first_version: ProtocolVersion, forgets: bool) -> Self {
         Self {
             requests: OperatorRequests::default(),
             policy,
+            first_version,
             entries: Entries::default(),
             original: Vec::new(),
-            history: History::new(policy),
+            history: History::new(policy).at(first_version),
             marks: Marks::default(),
             served: BTreeMap::new(),
             emitter: None,
@@ -103,7 +105,7 @@ impl Oracle {
     }
 
     pub fn restore(&mut self, original: Vec<Entry>) -> Checked {
-        self.history = History::after(self.policy, &original)?;
+        self.history = History::after(self.policy, &original)?.at(self.first_version);
         self.original = original;
         Ok(())
     }
@@ -383,7 +385,10 @@ impl Oracle {
         self.tally.excuse(Excuse::BehindTheService, self.sink_seen > fork.index);
         self.contradicted
             .extend(self.seen.iter().filter(|(_, seen)| **seen > fork.index).map(|(client, _)| *client));
-        let history = std::mem::replace(&mut self.history, History::after(self.policy, &self.original)?);
+        let history = std::mem::replace(
+            &mut self.history,
+            History::after(self.policy, &self.original)?.at(self.first_version),
+        );
         self.abandoned.push(Abandoned { history, fork: fork.index, is_accepted });
         let kept: Vec<_> = self.entries.back_from(fork).collect();
         kept.into_iter().rev().try_for_each(|written| self.history.extend(&written.entry, &self.requests))?;

@@ -55,7 +55,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(spec: &SessionSpec, first_terminal: usize, plan: &Plan) -> Self {
-        let mut oracle = Oracle::new(plan.incidents.policy, plan.forgets);
+        let mut oracle = Oracle::new(plan.incidents.policy, spec.first_version, plan.forgets);
         oracle.sink_keeps_position = plan.sink_keeps_position;
         Self {
             id: spec.id(),

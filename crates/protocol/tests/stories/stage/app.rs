@@ -133,7 +133,8 @@ impl App for Tally {
     }
 
     fn kept_event(&self) -> Option<Event> {
-        self.history.last().filter(|(_, finished)| !finished).map(|(event, _)| event.clone())
+        let last = self.history.iter().rfind(|(event, _)| !matches!(event, Event::Upgrade { .. }));
+        last.filter(|(_, finished)| !finished).map(|(event, _)| event.clone())
     }
 
     fn checkpoint(&mut self) -> bool {
