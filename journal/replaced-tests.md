@@ -205,3 +205,9 @@ It now also accepts that host's own notice that it left for being too slow. Its 
 
 `lost_donor_spoils_a_sound_base:during_a_delta_sync` killed the donor 2.5 s after the sync began, and failed its set-up in CI when a sync took 1.9 s. The length depends on how far replay has got first. Hurried replay was suspected, but it begins after a second, and that sync began at 0.8.
 The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill's time and the demand are the same, and a second reader found it as strict. It was not run against a build without T905's fix.
+
+## True conflicts, since O924
+
+By default a first conflict now waits 5 minutes. Four cases demand a true one sooner: `a_true_conflict_during_a_move`, `a_slow_true_conflict_is_not_doubted`, `nor_is_one_that_outlasts_a_move` and `among_allowed_values`.
+Their service is now declared with `retrying_gateway = false`. Their faults, limits and demands are unchanged. The unit tests, stories and seeded schedules of conflicts likewise pass `is_direct`, and new ones beside them check the default.
+The stories' app now keeps a failed event across an upgrade, as the membrane does.
