@@ -44,9 +44,11 @@ pub(super) fn mask(forms: &[Form], bytes: &mut [u8], kind: Text) {
     let (plain, decoded) = (Reading::of(bytes, false), Reading::of(bytes, true));
     for form in forms {
         for (reading, wanted) in [(&plain, &form.plain), (&decoded, &form.decoded)] {
-            let least = if form.has_parts { wanted.len() / 2 + 1 } else { wanted.len() };
+            let part = if form.has_parts { SHORTEST.max(wanted.len() / 2 + 1) } else { usize::MAX };
+            // Decoding shortens a secret that has escapes of its own.
+            let least = part.min(wanted.len()).max(SHORTEST_START);
             let start = reading.unfinished(wanted).filter(|_| kind == Text::Cut);
-            for echo in reading.runs(wanted, least.max(SHORTEST), kind).chain(start) {
+            for echo in reading.runs(wanted, least, kind).chain(start) {
                 let place = reading.places[echo.start].start..reading.places[echo.end - 1].end;
                 bytes[place].iter_mut().filter(|it| !is_filler(**it)).for_each(|it| *it = b'*');
             }

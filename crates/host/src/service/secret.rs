@@ -152,7 +152,7 @@ mod tests {
         let secret = secret(KEY, "");
         assert_eq!(masked(&secret, "got k3y%2Fof%2", Text::Cut), "got **********");
         assert_eq!(masked(&secret, "got k3y/of", Text::Cut), "got ******");
-        for text in ["", r#"{"order": 4711}"#, "it is ok", "k3y/of them"] {
+        for text in ["", r#"{"order": 4711}"#, "it is ok", "k3y/of us"] {
             assert_eq!(masked(&secret, text, Text::Cut), text);
         }
     }
