@@ -19,6 +19,7 @@ mod records;
 mod rejections;
 mod removal;
 mod repeats;
+mod required_version;
 mod restore;
 mod rights;
 mod shortcut;
@@ -38,7 +39,7 @@ use statite_net::{
     BindError, CellId, Credential, Endpoint, Identity, ProcessId, Rejection, Shared, StationId,
 };
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus};
-use statite_protocol::{HostId, SessionId};
+use statite_protocol::{BundleHash, HostId, SessionId};
 
 pub use self::bundles::AssetSource;
 pub use self::calls::*;
@@ -56,6 +57,7 @@ pub use self::records::Records;
 pub use self::rejections::{Awaited, CallError, Callers};
 pub use self::removal::Removal;
 pub use self::repeats::Created;
+pub use self::required_version::operate_if_running;
 pub use self::restore::{Liveness, WriteBase};
 pub use self::rights::BEYOND_THE_API;
 pub use self::stations::{LinkState, Relayed, StationCall, StationInfo, StationReply};
@@ -136,6 +138,8 @@ pub struct Operator {
     relays: BTreeMap<StationId, ProcessId>,
     /// See [`look_first_at`](Self::look_first_at).
     last_seen: Option<SessionSurvey>,
+    /// See [`require_version`](Self::require_version).
+    required_version: Option<BundleHash>,
     /// How long a host that is connected may take over one call, while that makes no progress.
     pub timeout: Duration,
     /// Where the large assets are of the apps that it gives to hosts.
@@ -194,6 +198,7 @@ impl Operator {
             cell: CellId::FIRST,
             relays: BTreeMap::new(),
             last_seen: None,
+            required_version: None,
             timeout: Duration::from_secs(30),
             assets: AssetSource::None,
             patience: Duration::MAX,
@@ -218,7 +223,7 @@ impl Operator {
     /// Forgets what holds for one command only. An operator that is kept calls this before each.
     pub fn reset(&mut self) {
         (self.patience, self.give_up, self.assets) = (Duration::MAX, None, AssetSource::None);
-        (self.cell, self.last_seen) = (CellId::FIRST, None);
+        (self.cell, self.last_seen, self.required_version) = (CellId::FIRST, None, None);
         self.passed_over.clear();
         self.silent_stations.clear();
         self.catching_up.clear();

@@ -186,6 +186,19 @@ impl Operator {
         self.without_restarted(written)
     }
 
+    /// Gives these sites' stations each close that one has and another lacks. Returns those that may still lack one.
+    pub fn spread_closes(&mut self, is_at_site: impl Fn(SiteName) -> bool) -> BTreeSet<StationId> {
+        // Only what some station has as open is read, and the others are then asked about that.
+        let records = self.read_records(Wanted::Open);
+        let mut silent = BTreeSet::from_iter(records.silent().into_iter().filter(|it| is_at_site(it.site)));
+        for (session, Facts { label, end, .. }) in records.sessions() {
+            if let Some(label) = label.filter(|it| end != End::Open && is_at_site(it.site)) {
+                silent.extend(self.record_end(label.site, session, end).silent());
+            }
+        }
+        silent
+    }
+
     /// Asks the stations that have answered a write again, and drops the answer of any that has restarted since. It may be
     /// on an old disk, and have copied the others' records before they had the write.
     pub(super) fn without_restarted(&mut self, mut written: Records) -> Records {

@@ -222,7 +222,7 @@ impl Operator {
         // The first look keeps a close that has to wait from holding the owner up with its announcements.
         for request in [Request::AnnounceClose(id), Request::CloseAsAnnounced(id)] {
             self.pass_rejections_to(id, session.origin(), survey, accepts_doubt)?;
-            self.call(source, &Call::Node(request)).map_err(|_| CallError::Unlogged)?;
+            self.call_source(source, session, request).map_err(|_| CallError::Unlogged)?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, UPGRADE_OVERTAKEN, UPGRADES_BARRED};
 use statite_protocol::{HostId, SessionId, Upgrade};
 
+use super::required_version::OTHER_VERSION;
 use super::{Call, Operator, OperatorError, Reply};
 
 /// How an upgrade ended.
@@ -89,6 +90,10 @@ impl Operator {
             let request = Request::AwaitUpgrades { session, attempts: upgrade.number - 1 };
             let is_noted = matches!(self.call(source, &Call::Node(request))?, Reply::Node(Response::Done));
             return Ok(is_noted.then_some(Upgraded::Unchanged));
+        }
+        // The upgrade's number ties it to this status: it is run only if no other has been tried since.
+        if progress.request.is_none() && self.required_version.is_some_and(|it| it != status.bundle) {
+            return Ok(Some(Upgraded::Refused(OTHER_VERSION.into())));
         }
         // The members fetch it from there.
         if progress.uploaded_to != Some(source) {

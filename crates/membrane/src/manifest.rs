@@ -231,6 +231,11 @@ pub enum ManifestError {
 }
 
 impl Manifest {
+    /// Whether an app could be called so.
+    pub fn is_name(name: &str) -> bool {
+        (1..=64).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+    }
+
     /// The name under which tools look for a manifest in a project's directory.
     pub const FILE_NAME: &str = "statite.toml";
 
@@ -273,8 +278,7 @@ impl Manifest {
 
         let Self { name, limits, workers, .. } = self;
         let require_name = |key, name: &str| {
-            let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-            require(plain && (1..=64).contains(&name.len()), key, name, "1 to 64 letters, digits, `-` or `_`")
+            require(Self::is_name(name), key, name, "1 to 64 letters, digits, `-` or `_`")
         };
         let require_memory = |key, mib: u32| require((1..=4096).contains(&mib), key, mib, "from 1 to 4096");
         let require_time = |key, time: Duration| {

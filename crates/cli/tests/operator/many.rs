@@ -75,7 +75,9 @@ fn an_apps_sessions_are_upgraded_resumed_saved_and_closed_together() {
     assert!(totals(&fleet.carry_through("session save --app versions --out saves"))[1] >= 2);
     let index = fs::read_to_string(fleet.path("saves/index.tsv")).unwrap();
     let newest = index.lines().last().unwrap().split('\t').nth(1).unwrap();
-    assert!(newest != damaged && newest.split('.').next() == damaged.split('.').next(), "{index}");
+    assert_eq!(newest, damaged, "{index}");
+    let set_aside = fs::read_dir(fleet.path("saves")).unwrap().map(|it| it.unwrap().path().join("state.base"));
+    assert_eq!(set_aside.filter(|it| fs::read(it).is_ok_and(|base| base.is_empty())).count(), 1);
     fleet.json(&format!("replay saves/{newest}"));
 
     assert_eq!(clients[2].ask(".").count, 3);

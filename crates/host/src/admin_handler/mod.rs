@@ -102,6 +102,9 @@ impl AdminHandler {
                 return stations::pass_call(endpoint, operator, station, call);
             }
             Some(Call::Node(request)) => Reply::Node(operate(request)),
+            Some(Call::IfRunning { session, version, request }) => {
+                Reply::Node(statite_admin::operate_if_running(session, version, request, operate))
+            }
             _ if self.worker.backlog() >= MOST_WAITING => {
                 Reply::Refused("the host is busy; try again".into())
             }
@@ -184,6 +187,7 @@ impl AdminWorker {
         let Self { log, bundles, .. } = self;
         Ok(match call {
             Call::Node(_)
+            | Call::IfRunning { .. }
             | Call::HostInfo
             | Call::Certificates
             | Call::ConnectedStations

@@ -8,10 +8,10 @@ use serde_json::json;
 use statite_admin::{Call, CallError, Liveness, NameError, Operator, OperatorError, SessionSurvey, Survey};
 use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::{Request, State, Wanted};
-use statite_protocol::{End, HostId, Index, Saving, SessionId, StationId};
+use statite_protocol::{End, HostId, Index, Saving, SessionId, SiteName, StationId};
 
 use super::condition::{waits_for, why_unsaved};
-use super::many::{self, Action, MANY, Targets};
+use super::many::{self, Action, MANY, SessionResult, Targets};
 use super::outcome::{Context, Outcome};
 use super::restore::explain_doubt;
 use super::save::beyond_the_recovery;
@@ -90,13 +90,19 @@ pub fn run(args: Args, operator: &mut Operator, context: &Context) -> Result<Out
 impl Action for Options {
     const DONE: &str = "closed";
 
-    fn reason_to_skip(&self, _: &SessionSurvey) -> Option<String> {
-        None
+    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<SessionResult> {
+        let save = self.save.as_ref().map(|directory| place_of(session, directory));
+        close(&session.id().to_string(), Self { save, ..self.clone() }, operator, context).map(SessionResult::Tried)
     }
 
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<Outcome> {
-        let save = self.save.as_ref().map(|directory| place_of(session, directory));
-        close(&session.id().to_string(), Self { save, ..self.clone() }, operator, context)
+    fn conclude(&self, operator: &mut Operator, is_at_site: impl Fn(SiteName) -> bool) -> Vec<String> {
+        let doubt = |station| {
+            format!(
+                "Station {station} does not answer, and may lack a close that old disks could then undo. Run this command \
+                 again when it answers or is revoked"
+            )
+        };
+        operator.spread_closes(is_at_site).into_iter().map(doubt).collect()
     }
 }
 
@@ -389,8 +395,7 @@ impl Closer {
             }
             _ => {
                 self.has_asked = true;
-                _ = operator
-                    .call(source, &Call::Node(Request::Close { session: session.id(), force: self.force }))
+                _ = operator.call_source(source, session, Request::Close { session: session.id(), force: self.force })
             }
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use miette::{IntoDiagnostic, Result, bail, miette};
+use miette::{IntoDiagnostic, Report, Result, bail, miette};
 use serde_json::json;
 use statite_admin::{AssetSource, NameError, NewSession, Operator, OperatorError, SessionSurvey, Survey};
 use statite_client::CellId;
@@ -69,7 +69,7 @@ impl NameCheck {
     ) -> Result<Vec<SessionId>> {
         operator.check_name(survey, name, self.name_is_unused, may_share).map_err(|error| match error {
             OperatorError::Name(NameError::Unsure { .. }) => miette!("{error}; or give --name-is-unused"),
-            _ => miette!("{error}"),
+            _ => Report::msg(error),
         })
     }
 }
@@ -118,7 +118,8 @@ pub fn find_app(operator: &mut Operator, survey: &Survey, app: &str) -> Result<A
     Ok((bundle, needs))
 }
 
-/// `survey` is of every host. `app` is called once the name has been found to be free.
+/// `survey` is of every host. `app` is called once the name has been found to be free. If it is not, the error is an
+/// [`OperatorError`].
 pub fn create(
     operator: &mut Operator,
     survey: &mut Survey,
@@ -146,7 +147,7 @@ pub fn create(
              `statite session close --force {id}`, and repeat this command",
             list(founders)
         ),
-        error => miette!("{error}"),
+        error => Report::msg(error),
     })?;
     let (id, cell, crew) = (spec.id(), operator.cell(), spec.founders.map(MemberId::host));
     Ok(Outcome {

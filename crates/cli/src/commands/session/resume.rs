@@ -13,7 +13,7 @@ use statite_protocol::{ClientId, Dispute, Rank};
 use self::requests::{ask_until_changed, await_note, end_suspension};
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
-use super::many::{self, Action, MANY, Targets};
+use super::many::{self, Action, MANY, SessionResult, Targets};
 use super::outcome::{Context, Outcome};
 use super::restore::{ensure_no_other_copy_runs, explain_refusal};
 use super::shown_loss::ShownLoss;
@@ -97,16 +97,20 @@ pub fn run(Args { targets, options }: Args, operator: &mut Operator, context: &C
 impl Action for Options {
     const DONE: &str = "resumed";
 
-    fn reason_to_skip(&self, session: &SessionSurvey) -> Option<String> {
-        is_running(session).then(|| session.state_name().into())
+    fn seems_done(&self, session: &SessionSurvey) -> bool {
+        is_running(session)
     }
 
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<Outcome> {
+    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<SessionResult> {
+        if is_running(session) {
+            return Ok(SessionResult::skipped(session.state_name()));
+        }
         resume(
             Self { session: session.id().to_string(), is_one_of_many: true, ..self.clone() },
             operator,
             context,
         )
+        .map(SessionResult::Tried)
     }
 }
 

@@ -10,7 +10,7 @@ use statite_host::archive::{Archive, Saved};
 use statite_protocol::wire::State;
 use statite_protocol::{End, Facts, Index, Position, Saving};
 
-use super::many::{self, Action, MANY, Targets};
+use super::many::{self, Action, MANY, SessionResult, Targets};
 use super::outcome::{Context, Outcome};
 use super::save_set::{EarlierSaves, SaveSet};
 use super::unlogged_save::UnloggedSave;
@@ -87,22 +87,24 @@ struct SaveEach {
 impl Action for SaveEach {
     const DONE: &str = "saved";
 
-    fn reason_to_skip(&self, session: &SessionSurvey) -> Option<String> {
-        let since = self.earlier.since().filter(|_| self.earlier.has_whole_save_of(session.id()))?;
-        Some(format!("saved by an earlier run, at {since} or later"))
+    fn seems_done(&self, session: &SessionSurvey) -> bool {
+        self.earlier.has_whole_save_of(session.id())
     }
 
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<Outcome> {
+    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<SessionResult> {
+        if let Some(since) = self.earlier.since().filter(|_| self.seems_done(session)) {
+            return Ok(SessionResult::skipped(format!("saved by an earlier run, at {since} or later")));
+        }
         let set = self.set.as_ref().expect("a dry run saves nothing");
-        let place = set.free_place_for(session);
+        let mut place = set.free_place_for(session);
         let mut outcome = save(&session.id().to_string(), &place, false, operator, context)?;
         // Among hundreds, nobody would read the warning that it may be old.
         outcome.is_success &= outcome.json["confirmed"] == true;
-        outcome.json["directory"] = place.to_string_lossy().into();
         if outcome.is_success {
-            set.add(session.id(), &place).into_diagnostic()?;
+            place = set.add(session, &place).into_diagnostic()?;
         }
-        Ok(outcome)
+        outcome.json["directory"] = place.to_string_lossy().into();
+        Ok(SessionResult::Tried(outcome))
     }
 }
 

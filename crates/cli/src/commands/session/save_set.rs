@@ -87,9 +87,17 @@ impl SaveSet {
         places.find(is_free).expect("there is no end of them")
     }
 
-    pub fn add(&self, session: SessionId, place: &Path) -> io::Result<()> {
-        let name = place.file_name().unwrap_or_default().display();
-        (&self.index).write_all(format!("{session}\t{name}\t{}\n", timestamp(SystemTime::now())).as_bytes())
+    /// Lists a save that has succeeded, and returns where it is now. It takes the first place from any earlier one.
+    pub fn add(&self, session: &SessionSurvey, saved: &Path) -> io::Result<PathBuf> {
+        let first = place_of(session, &self.directory);
+        if saved != first {
+            fs::rename(&first, self.free_place_for(session))?;
+            fs::rename(saved, &first)?;
+            File::open(&self.directory)?.sync_all()?;
+        }
+        let (id, name) = (session.id(), first.file_name().unwrap_or_default().display());
+        (&self.index).write_all(format!("{id}\t{name}\t{}\n", timestamp(SystemTime::now())).as_bytes())?;
+        Ok(first)
     }
 
     pub fn finish(self) -> io::Result<()> {

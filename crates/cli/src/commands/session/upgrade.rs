@@ -11,7 +11,7 @@ use statite_protocol::SessionId;
 
 use super::close::has_stopped;
 use super::create::find_bundle;
-use super::many::{self, Action, App, MANY, Targets};
+use super::many::{self, Action, App, MANY, SessionResult, Targets};
 use super::outcome::{Context, Outcome};
 use crate::output::printable;
 
@@ -53,12 +53,14 @@ pub fn run(mut args: Args, operator: &mut Operator, context: &Context) -> Result
             operator,
             name,
             session.id(),
-        );
+        )
+        .map(|(outcome, _)| outcome);
     }
     let survey = operator.survey().into_diagnostic()?;
     let upgrade = Upgrade::new(&args, operator, &survey)?;
     let name = Bundle::decode(upgrade.bundle.clone()).into_diagnostic()?.manifest().name.clone();
     args.targets.running.get_or_insert(App::Named(name));
+    args.targets.or_version = Some(upgrade.hash.into());
     many::run(&args.targets, &upgrade, operator, context.cluster_path)
 }
 
@@ -81,29 +83,35 @@ impl Upgrade {
 impl Action for Upgrade {
     const DONE: &str = "upgraded";
 
-    fn reason_to_skip(&self, session: &SessionSurvey) -> Option<String> {
-        let runs_it = self.hash == session.status().bundle && session.status().is_version_settled;
-        (runs_it.then(|| "on that version already".into())).or(has_stopped(session).then(|| "closing".into()))
+    fn seems_done(&self, session: &SessionSurvey) -> bool {
+        self.hash == session.status().bundle || has_stopped(session)
     }
 
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, _: &Context) -> Result<Outcome> {
+    fn take(&self, operator: &mut Operator, session: &SessionSurvey, _: &Context) -> Result<SessionResult> {
+        if has_stopped(session) {
+            return Ok(SessionResult::skipped("closing"));
+        }
         operator.assets = self.assets.clone();
         operator.look_first_at(session);
-        upgrade(self, operator, &session.id().to_string(), session.id())
+        Ok(match upgrade(self, operator, &session.id().to_string(), session.id())? {
+            (_, Upgraded::Unchanged) => SessionResult::skipped("on that version already"),
+            (outcome, _) => SessionResult::Tried(outcome),
+        })
     }
 }
 
-fn upgrade(upgrade: &Upgrade, operator: &mut Operator, name: &str, id: SessionId) -> Result<Outcome> {
+fn upgrade(upgrade: &Upgrade, operator: &mut Operator, name: &str, id: SessionId) -> Result<(Outcome, Upgraded)> {
     let hash = upgrade.hash.to_string();
     let outcome = match upgrade.fail_unfinished {
         true => operator.upgrade_failing_inputs(id, &upgrade.bundle, upgrade.wait),
         false => operator.upgrade(id, &upgrade.bundle, upgrade.wait),
-    };
-    let (upgraded, why, text) = match outcome.into_diagnostic()? {
+    }
+    .into_diagnostic()?;
+    let (upgraded, why, text) = match &outcome {
         Upgraded::Done => (Some(true), None, format!("{name} now runs {hash}")),
         Upgraded::Unchanged => (Some(true), None, format!("{name} runs {hash} already")),
         Upgraded::Refused(why) => {
-            let text = format!("{name} was not upgraded: {}", printable(&why));
+            let text = format!("{name} was not upgraded: {}", printable(why));
             (Some(false), Some(why), text)
         }
         Upgraded::Unknown => (
@@ -115,5 +123,5 @@ fn upgrade(upgrade: &Upgrade, operator: &mut Operator, name: &str, id: SessionId
         ),
     };
     let json = json!({ "id": id.to_string(), "app": hash, "upgraded": upgraded, "why": why });
-    Ok(Outcome { json, text, is_success: upgraded == Some(true) })
+    Ok((Outcome { json, text, is_success: upgraded == Some(true) }, outcome))
 }

@@ -12,12 +12,15 @@ pub struct Task {
     pub number: usize,
     pub hosts: Vec<HostId>,
     pub state_bytes: u64,
+    /// It is expected to find nothing to do, so it waits for no other task, and makes room for none.
+    pub is_a_check: bool,
 }
 
 /// The first task runs alone, and each that ends makes room for one more. A mistake thus hits one session.
 #[derive(Default)]
 pub struct Queue {
     waiting: VecDeque<Task>,
+    checks: VecDeque<Task>,
     running: usize,
     ended: usize,
     /// Of the running tasks.
@@ -26,11 +29,15 @@ pub struct Queue {
 
 impl Queue {
     pub fn new(tasks: impl IntoIterator<Item = Task>) -> Self {
-        Self { waiting: tasks.into_iter().collect(), ..Self::default() }
+        let (checks, waiting) = tasks.into_iter().partition(|task| task.is_a_check);
+        Self { waiting, checks, ..Self::default() }
     }
 
     /// `None` if none is left, or if another must end first.
     pub fn start(&mut self) -> Option<Task> {
+        if let Some(check) = self.checks.pop_front() {
+            return Some(check);
+        }
         let fits = |task: &Task| {
             let mut busy = task.hosts.iter().filter_map(|host| self.state_on.get(host));
             busy.all(|&bytes| bytes == 0 || bytes + task.state_bytes <= STATE_PER_HOST)
@@ -43,16 +50,20 @@ impl Queue {
     }
 
     pub fn end(&mut self, task: &Task) {
+        if task.is_a_check {
+            return;
+        }
         task.hosts.iter().for_each(|&host| *self.state_on.entry(host).or_default() -= task.state_bytes);
         (self.running, self.ended) = (self.running - 1, self.ended + 1);
     }
 
     pub fn stop(&mut self) {
         self.waiting.clear();
+        self.checks.clear();
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.checks.is_empty()
     }
 }
 
@@ -60,10 +71,10 @@ impl Queue {
 mod tests {
     use super::*;
 
-    /// The tasks of each round, if all take equally long.
+    /// The tasks of each round, if all take equally long. One without state is a check.
     fn rounds(tasks: &[(u32, u64)]) -> Vec<Vec<usize>> {
         let task =
-            |(number, &(host, mib))| Task { number, hosts: vec![HostId(host)], state_bytes: mib << 20 };
+            |(number, &(host, mib))| Task { number, hosts: vec![HostId(host)], state_bytes: mib << 20, is_a_check: mib == 0 };
         let mut queue = Queue::new(tasks.iter().enumerate().map(task));
         let round = || {
             let started = Vec::from_iter(std::iter::from_fn(|| queue.start()));
@@ -76,6 +87,11 @@ mod tests {
     #[test]
     fn one_session_goes_first_and_then_ever_more() {
         assert_eq!(rounds(&[(0, 1); 8]), [&[0][..], &[1, 2], &[3, 4, 5, 6], &[7]]);
+    }
+
+    #[test]
+    fn sessions_that_need_nothing_do_not_quicken_the_others() {
+        assert_eq!(rounds(&[(0, 0), (0, 1), (0, 0), (0, 1), (0, 1), (0, 1)]), [&[0, 2, 1][..], &[3, 4], &[5]]);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use statite_protocol::{SessionId, SiteName};
 
+use super::Task;
 use crate::commands::session::outcome::Outcome;
 use crate::output::{count, or_dash, printable};
 
@@ -25,19 +26,24 @@ pub struct Report {
 }
 
 pub enum SessionResult {
-    Skipped(String),
+    /// Its text is the reason, which many sessions may share.
+    Skipped(Outcome),
     Untried,
     Tried(Outcome),
 }
 
 impl SessionResult {
+    pub fn skipped(why: impl Into<String>) -> Self {
+        Self::Skipped(Outcome { json: Value::Null, text: why.into(), is_success: true })
+    }
+
     pub fn is_failure(&self) -> bool {
         matches!(self, Self::Tried(outcome) if !outcome.is_success)
     }
 
     fn text(&self) -> &str {
         match self {
-            Self::Skipped(text) | Self::Tried(Outcome { text, .. }) => text,
+            Self::Skipped(outcome) | Self::Tried(outcome) => &outcome.text,
             Self::Untried => "",
         }
     }
@@ -53,22 +59,14 @@ impl SessionResult {
 }
 
 impl Report {
-    pub fn new(sessions: Vec<Subject>, reasons_to_skip: impl Iterator<Item = Option<String>>) -> Self {
-        let results = reasons_to_skip.map(|it| it.map_or(SessionResult::Untried, SessionResult::Skipped));
+    pub fn new(sessions: Vec<Subject>) -> Self {
         let style = ProgressStyle::with_template("{bar:20} {pos}/{len}, about {eta} left")
             .expect("it is well formed");
-        let report = Self {
+        Self {
+            results: Mutex::new(sessions.iter().map(|_| SessionResult::Untried).collect()),
+            bar: ProgressBar::new(sessions.len() as u64).with_style(style),
             sessions,
-            results: Mutex::new(results.collect()),
-            bar: ProgressBar::new(0).with_style(style),
-        };
-        report.bar.set_length(report.untried().len() as u64);
-        report
-    }
-
-    pub fn untried(&self) -> Vec<usize> {
-        let results = self.results.lock();
-        (0..results.len()).filter(|&number| matches!(results[number], SessionResult::Untried)).collect()
+        }
     }
 
     pub fn warn(&self, number: usize, text: &str) {
@@ -84,12 +82,15 @@ impl Report {
     }
 
     /// For a run that has tried nothing.
-    pub fn into_plan(self, done: &str, doubts: &[String]) -> Outcome {
+    pub fn into_plan(self, tasks: &[Task], done: &str, doubts: &[String]) -> Outcome {
+        for task in tasks.iter().filter(|it| it.is_a_check) {
+            self.results.lock()[task.number] = SessionResult::skipped("it seems to need nothing");
+        }
         let row = |number: usize| {
             let session = &self.sessions[number];
             format!("{}\t{}\t{}", or_dash(session.id), session.site, self.name(number))
         };
-        let mut lines = Vec::from_iter(self.untried().into_iter().map(row));
+        let mut lines = Vec::from_iter(tasks.iter().filter(|it| !it.is_a_check).map(|it| row(it.number)));
         lines.push(format!(
             "{} would be {done}, and {} skipped",
             count(self.total("untried"), "session"),
@@ -105,7 +106,7 @@ impl Report {
                 SessionResult::Tried(it) if !it.is_success => {
                     lines.push(format!("{} failed: {}", self.name(number), it.text))
                 }
-                SessionResult::Skipped(why) => *reasons.entry(why.clone()).or_default() += 1,
+                SessionResult::Skipped(it) => *reasons.entry(it.text.clone()).or_default() += 1,
                 _ => {}
             }
         }
@@ -134,7 +135,7 @@ impl Report {
         self.bar.finish_and_clear();
         let describe = |(session, result): (&Subject, &SessionResult)| {
             let details =
-                if let SessionResult::Tried(outcome) = result { &outcome.json } else { &Value::Null };
+                if let SessionResult::Tried(outcome) | SessionResult::Skipped(outcome) = result { &outcome.json } else { &Value::Null };
             json!({
                 "id": session.id.map_or(details["id"].clone(), |id| id.to_string().into()),
                 "name": session.name, "site": session.site,

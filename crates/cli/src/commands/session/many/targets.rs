@@ -1,14 +1,11 @@
 //! Which sessions a command is for.
 
-use std::collections::btree_map::{BTreeMap, Entry};
-use std::str::FromStr;
-
 use miette::{IntoDiagnostic, Result};
 use statite_admin::{Operator, SessionSurvey};
-use statite_membrane::Bundle;
 use statite_protocol::wire::Wanted;
 use statite_protocol::{BundleHash, SiteName};
 
+use super::running::{App, Running, doubt};
 use crate::cluster_files::choose_site;
 use crate::commands::session::close::has_closed;
 use crate::output::printable;
@@ -31,6 +28,9 @@ pub struct Targets {
     /// The open sessions of this app. Give the name in its manifest, or the hash of one version
     #[arg(long, value_name = "APP", help_heading = HEADING)]
     pub running: Option<App>,
+    /// A version whose sessions are meant too, since an earlier run may have left them half done.
+    #[arg(skip)]
+    pub or_version: Option<BundleHash>,
     #[command(flatten)]
     pub pace: Pace,
     /// Only list the sessions that would be worked on
@@ -52,38 +52,32 @@ pub struct Pace {
 
 pub const HEADING: &str = "Many sessions";
 
-#[derive(Clone)]
-pub enum App {
-    Named(String),
-    Version(BundleHash),
-}
+/// None stands for all.
+pub struct Sites(Vec<SiteName>);
 
-impl FromStr for App {
-    type Err = std::convert::Infallible;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Ok(blake3::Hash::from_hex(text)
-            .map_or_else(|_| Self::Named(text.into()), |it| Self::Version(it.into())))
+impl Sites {
+    pub fn contain(&self, site: SiteName) -> bool {
+        self.0.is_empty() || self.0.contains(&site)
     }
 }
 
 pub struct Selection {
+    pub sites: Sites,
     pub sessions: Vec<SessionSurvey>,
     /// Each says why some session may be meant, and is not among those.
     pub doubts: Vec<String>,
 }
 
 impl Targets {
-    pub fn select(&self, operator: &mut Operator) -> Result<Selection> {
+    pub fn select(&self, operator: &mut Operator, running: Option<&Running>) -> Result<Selection> {
         let mut survey = operator.survey().into_diagnostic()?;
         let sites = self.site.iter().map(|name| Ok(choose_site(&operator.cluster().sky, Some(name))?.1));
-        let sites = sites.collect::<Result<Vec<_>>>()?;
+        let sites = Sites(sites.collect::<Result<_>>()?);
         operator.consult_stations(&mut survey, &Wanted::Open);
-        let is_at_site = |site: SiteName| sites.is_empty() || sites.contains(&site);
 
-        let gaps = survey.gaps.iter().filter(|gap| is_at_site(gap.site));
+        let gaps = survey.gaps.iter().filter(|gap| sites.contain(gap.site));
         let mut doubts = Vec::from_iter(gaps.map(|gap| format!("Some sessions may have been missed: {gap}")));
-        for it in survey.unheld().into_iter().filter(|it| is_at_site(it.site) && !it.is_unstarted) {
+        for it in survey.unheld().into_iter().filter(|it| sites.contain(it.site) && !it.is_unstarted) {
             doubts.push(format!(
                 "{} is {}, and waits for {}",
                 printable(&it.name),
@@ -91,34 +85,16 @@ impl Targets {
                 it.waits_for()
             ));
         }
-        let (mut sessions, mut names) = (survey.sessions(), BTreeMap::new());
-        sessions.retain(|it| is_at_site(it.status().site) && !has_closed(&survey, it));
-        sessions.retain(|session| {
-            self.runs_the_app(operator, session, &mut names).unwrap_or_else(|| {
-                doubts.push(format!("No host says which app {} runs", printable(&session.status().name)));
-                false
-            })
-        });
-        Ok(Selection { sessions, doubts })
-    }
-
-    fn runs_the_app(
-        &self,
-        operator: &mut Operator,
-        session: &SessionSurvey,
-        names: &mut BTreeMap<BundleHash, String>,
-    ) -> Option<bool> {
-        let version = session.status().bundle;
-        match &self.running {
-            None => Some(true),
-            Some(App::Version(wanted)) => Some(*wanted == version),
-            Some(App::Named(wanted)) => {
-                if let Entry::Vacant(entry) = names.entry(version) {
-                    let bundle = operator.download(&mut session.processes(), version).ok()?;
-                    entry.insert(Bundle::decode(bundle).ok()?.manifest().name.clone());
-                }
-                Some(names[&version] == *wanted)
-            }
+        let mut sessions = survey.sessions();
+        sessions.retain(|it| sites.contain(it.status().site) && !has_closed(&survey, it));
+        if let Some(running) = running {
+            let mut verdicts = running.judge(operator, &mut sessions).into_iter();
+            sessions.retain(|session| {
+                let is_meant = verdicts.next().flatten();
+                doubts.extend((is_meant.is_none() && session.is_open()).then(|| doubt(session)));
+                is_meant == Some(true)
+            });
         }
+        Ok(Selection { sites, sessions, doubts })
     }
 }
