@@ -7,7 +7,7 @@ are current, and they return first. Somebody then creates a session of the same 
 import json
 import signal
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, wait_for
+from harness import Cluster, apps, case, demand, machine, need, wait_for
 
 NAME = "turbine"
 
@@ -39,7 +39,6 @@ def create_again() -> tuple[Cluster, str, machine.Result]:
 
 
 @case("O2422", seconds=20)
-@expected_to_fail("`create` has closed")
 def it_keeps_its_name() -> None:
     _, _, create = create_again()
     demand(create.status != 0, f"`create` has closed a session that had run, and said: {create.text}")

@@ -6,7 +6,7 @@ Trigger: a power cut after the founders have stored the session, and before a st
 import signal
 from pathlib import Path
 
-from harness import Cluster, api, apps, case, demand, expected_to_fail, machine, need, wait, wait_for
+from harness import Cluster, api, apps, case, demand, machine, need, wait, wait_for
 
 NAME = "cut-short"
 
@@ -44,14 +44,12 @@ def demand_only(cluster: Cluster, session: str) -> None:
 
 
 @case("O2421", seconds=45)
-@expected_to_fail("the first attempt stays")
 def after_a_power_cut() -> None:
     cluster, app = cut_short()
     demand_only(cluster, cluster.create(NAME, app))
 
 
 @case("O2421", seconds=45)
-@expected_to_fail("the first attempt stays")
 def repeated_through_the_api() -> None:
     cluster, app = cut_short()
     first = cluster.show(NAME)["id"]

@@ -1,12 +1,30 @@
 //! An operator works in one cell at a time, where a host's number means that cell's process.
 
-use std::collections::BTreeSet;
-use std::time::Instant;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use statite_protocol::{HostId, SiteId};
+use parking_lot::Mutex;
+use statite_protocol::{HostId, Needs, SessionId, SiteId};
 use statite_sky::{CellId, Occupancy, ProcessId, rank_cells};
 
-use super::Operator;
+use super::{NewSession, Operator};
+
+/// No creation takes longer.
+const CHOICE_LASTS: Duration = Duration::from_secs(120);
+
+/// The cells that an operator and its forks have lately chosen, by each new session's salt. Hosts show a session only once
+/// it is founded, so creations that run at once would otherwise all choose the same.
+pub(super) type Choices = Arc<Mutex<BTreeMap<u64, Choice>>>;
+
+pub(super) struct Choice {
+    site: SiteId,
+    needs: Needs,
+    cell: CellId,
+    session: Option<SessionId>,
+    /// A status that is asked for after this has the session, if it exists.
+    until: Instant,
+}
 
 /// Whom an operator can call: a host in the current cell, or any process.
 pub trait Callee: Copy {
@@ -39,10 +57,10 @@ impl Operator {
         callee.resolve(self.cell)
     }
 
-    /// The cells in the order in which a new session at `site` should try them, by what the hosts
-    /// near the site have measured.
-    pub(super) fn cells_for(&mut self, site: SiteId) -> Vec<CellId> {
-        let count = self.cluster.file.book.cells();
+    /// The cells in the order in which a new session should try them, by what the hosts near its site have measured. The
+    /// first counts as its own until [`end_choice`](Self::end_choice).
+    pub(super) fn cells_for(&mut self, new: &NewSession) -> Vec<CellId> {
+        let (site, count, asked_at) = (new.site, self.cluster.file.book.cells(), Instant::now());
         if count == 1 {
             return vec![CellId::FIRST];
         }
@@ -60,6 +78,26 @@ impl Operator {
                 cell.add(Some(held.site) == name, held.needs.state_bytes as f64, held.needs.cores.into());
             }
         }
-        rank_cells(&cells)
+        let mut choices = self.choices.lock();
+        choices.retain(|_, it| it.until.elapsed() < CHOICE_LASTS);
+        let is_unseen = |it: &&Choice| it.until >= asked_at && it.session.is_none_or(|id| !counted.contains(&id));
+        for choice in choices.values().filter(is_unseen).filter(|it| it.site == site) {
+            if let Some(cell) = cells.get_mut(usize::from(choice.cell.0)) {
+                cell.add(true, choice.needs.state_bytes as f64, choice.needs.cores.into());
+            }
+        }
+        let (ranked, until) = (rank_cells(&cells), asked_at + CHOICE_LASTS);
+        choices.insert(new.salt, Choice { site, needs: new.needs, cell: ranked[0], session: None, until });
+        ranked
+    }
+
+    /// Call it before the session is founded, in the current cell.
+    pub(super) fn name_choice(&self, new: &NewSession, session: SessionId) {
+        self.choices.lock().entry(new.salt).and_modify(|it| (it.cell, it.session) = (self.cell, Some(session)));
+    }
+
+    /// The session has been founded, or will not be.
+    pub(super) fn end_choice(&self, new: &NewSession) {
+        self.choices.lock().entry(new.salt).and_modify(|it| it.until = Instant::now());
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use statite_cluster::{
     Cluster, ClusterFile, Configuration, Heard, LayoutOrigin, Quorum, Signed, Stamp, TooFew,
 };
-use statite_net::{CellId, Certificate, Endpoint, HostAddress, ProcessId, StationId};
+use statite_net::{CellId, Certificate, Endpoint, HostAddress, ProcessId, StationId, Trust};
+use statite_protocol::ProtocolVersion;
 
 use super::{
     Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, StationInfo, Survey, done,
@@ -335,10 +336,19 @@ impl Operator {
         // An operator dials only live ports.
         let entry = |(host, live)| HostAddress { host, cell: CellId::FIRST, live, bulk: live };
         book.hosts.extend(cluster.configuration.quorum().removed().into_iter().map(entry));
-        self.net.set_cluster(book, cluster.file.trust());
+        self.net.set_cluster(book, trust_of(&cluster));
         self.endpoints.iter_mut().for_each(Endpoint::flush);
         self.cluster = cluster;
     }
+}
+
+/// An edit of the operator's own file has raised nothing, so only a signed version says which builds are too old.
+pub(super) fn trust_of(cluster: &Cluster) -> Trust {
+    let protocol = match cluster.configuration.stamp.is_unsigned {
+        true => cluster.configuration.as_signed().map_or(ProtocolVersion::OLDEST, |it| it.file.protocol),
+        false => cluster.file.protocol,
+    };
+    Trust { protocol: protocol.0, ..cluster.file.trust() }
 }
 
 /// The stations that, by the answer of `station`, have had no confirmed change which its relay lacks.

@@ -102,8 +102,10 @@ impl Operator {
         if new.args.len() > statite_protocol::MAX_PAYLOAD {
             return Err(OperatorError::LongArguments(new.args.len()));
         }
-        let spec = self.choose_founders(new, |_, _| Ok(()))?;
-        self.found(spec, |spec| Call::Node(Request::Found(spec)))
+        let spec = self.choose_founders(new, |_, _| Ok(()));
+        let founded = spec.and_then(|spec| self.found(spec, |spec| Call::Node(Request::Found(spec))));
+        self.end_choice(new);
+        founded
     }
 
     /// Returns a session spec whose founders have reserved their identities, and have been `prepare`d.
@@ -113,10 +115,11 @@ impl Operator {
         prepare: impl Fn(&mut Self, &mut SessionSpec) -> Result<(), (HostId, OperatorError)>,
     ) -> Result<SessionSpec, OperatorError> {
         let mut first_failure = None;
-        for cell in new.cell.map_or_else(|| self.cells_for(new.site), |cell| vec![cell]) {
+        for cell in new.cell.map_or_else(|| self.cells_for(new), |cell| vec![cell]) {
             self.cell = cell;
             match self.choose_in_cell(new, &prepare) {
                 Ok(spec) => {
+                    self.name_choice(new, spec.id());
                     let told = if new.claims_name {
                         self.claim_name(&spec, new.request)
                     } else {

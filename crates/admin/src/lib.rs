@@ -134,6 +134,7 @@ pub struct Operator {
     endpoints: Vec<Endpoint>,
     net: Shared,
     cell: CellId,
+    choices: cells::Choices,
     /// The host through which each station was last reached.
     relays: BTreeMap<StationId, ProcessId>,
     /// See [`look_first_at`](Self::look_first_at).
@@ -185,6 +186,7 @@ impl Operator {
             return Err(OperatorError::NotAnOperator(credential.identity()));
         }
         let mut config = cluster.caller(bind, credential.clone());
+        config.trust = configuration::trust_of(cluster).into();
         let (net, mut endpoints) = (config.shared.clone(), Vec::new());
         for _ in 0..sockets {
             endpoints.push(Endpoint::bind(config.clone())?);
@@ -196,6 +198,7 @@ impl Operator {
             endpoints,
             net,
             cell: CellId::FIRST,
+            choices: cells::Choices::default(),
             relays: BTreeMap::new(),
             last_seen: None,
             required_version: None,
@@ -217,7 +220,7 @@ impl Operator {
     pub fn fork(&self) -> Result<Self, OperatorError> {
         let bind = SocketAddr::new(self.endpoints[0].local_address().ip(), 0);
         let new = Self::with_sockets(&self.cluster, self.credential.clone(), Some(bind), 1)?;
-        Ok(Self { relays: self.relays.clone(), timeout: self.timeout, ..new })
+        Ok(Self { relays: self.relays.clone(), choices: self.choices.clone(), timeout: self.timeout, ..new })
     }
 
     /// Forgets what holds for one command only. An operator that is kept calls this before each.

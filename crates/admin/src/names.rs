@@ -148,6 +148,7 @@ impl Operator {
     pub fn add_records(&mut self, survey: &mut Survey, wanted: Wanted) -> Records {
         let records = self.read_records(wanted);
         (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted(&self.cluster.file));
+        survey.silent_witnesses = records.silent_witnesses().collect();
         survey.revoked.clone_from(&self.cluster.file.revoked.hosts);
         if !survey.unheld().is_empty() {
             // Those sessions may have been founded since the hosts answered.
@@ -225,14 +226,17 @@ impl Operator {
     ) -> Result<(), OperatorError> {
         let (session, facts) = (spec.id(), Facts::of_new(spec, self.cell));
         let origin = facts.origin.unwrap_or(session);
+        let rivals = |records: &Records| {
+            let mut sessions = records.sessions();
+            sessions.retain(|id, it| it.name_held().is_some() && it.origin.unwrap_or(*id) != origin);
+            sessions
+        };
         let ensure_alone = |records: Records| {
-            let is_rival = |(id, it): &(SessionId, Facts)| {
-                it.name_held().is_some() && it.origin.unwrap_or(*id) != origin
-            };
-            // Another attempt at the request may have started its session, and that have closed, since this one looked.
+            // Another attempt at the request may have had its final answer since this one looked.
             let earlier = || records.started_by(digest?);
-            match records.sessions().into_iter().find(is_rival).map(|(id, _)| id).or_else(earlier) {
+            match rivals(&records).into_keys().next().or_else(earlier) {
                 Some(id) => Err(NameError::Taken { name: spec.name.clone(), id }.into()),
+                None if digest.is_some_and(|it| records.has_refused(it)) => Err(NameError::WasTaken(spec.name.clone()).into()),
                 None => Ok(()),
             }
         };
@@ -248,11 +252,19 @@ impl Operator {
                 _ => Ok(()),
             }
         });
-        // Rivals that came second at the first station show until they have withdrawn.
-        let look =
-            |operator: &mut Self| ensure_alone(operator.read_records(Wanted::Named(spec.name.clone())));
-        let claimed = claimed
-            .and_then(|()| self.within(WITHDRAWING_TIME, |it| look(it).ok()).map_or_else(|| look(self), Ok));
+        // Rivals that came second at the first station show until they have withdrawn. Of rivals at two sites, the higher
+        // id withdraws at once, so that the other can go ahead.
+        let goes_first = |(id, it): (SessionId, Facts)| id < session && it.label.is_some_and(|it| it.site != spec.site);
+        let claimed = claimed.and_then(|()| {
+            let mut verdict = Ok(());
+            self.within(WITHDRAWING_TIME, |operator| {
+                let records = operator.read_records(Wanted::Named(spec.name.clone()));
+                let has_lost = rivals(&records).into_iter().any(goes_first);
+                verdict = ensure_alone(records);
+                (verdict.is_ok() || has_lost).then_some(())
+            });
+            verdict
+        });
         // Only now, so that a record without founders proves that the session was never founded.
         let claimed = claimed.and_then(|()| self.record(spec.site, session, facts).ensure_all_answered());
         claimed.inspect_err(|_| self.withdraw_name(spec))

@@ -118,9 +118,16 @@ impl Records {
         })
     }
 
-    /// See [`StationAnswer::may_lack_sessions`].
+    /// Whether the site may have a session of which no station has told. See [`StationAnswer::may_lack_sessions`].
     pub(super) fn may_lack_sessions(&self, site: SiteName) -> bool {
         self.answers().any(|(station, answer)| station.site == site && answer.may_lack_sessions)
+            || self.silent_witnesses().any(|station| station.site == site)
+    }
+
+    /// The silent stations for which no other of their site can speak. While there is one, a missing record shows nothing.
+    pub(super) fn silent_witnesses(&self) -> impl Iterator<Item = StationId> {
+        let is_spoken_for = |site| self.answers().any(|(it, answer)| it.site == site && !answer.may_lack_sessions);
+        self.silent().into_iter().filter(move |station| !is_spoken_for(station.site))
     }
 
     pub(super) fn append(&mut self, other: Self) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use statite_protocol::wire::{HostStatus, Request, Response, Role, SessionStatus, State, Wanted};
 use statite_protocol::{End, Facts, HostId, Position, SessionId, Term};
-use statite_sky::{CellId, ProcessId};
+use statite_sky::{CellId, ProcessId, StationId};
 
 use super::{Call, Callee, Gap, Operator, OperatorError, Reply, Unheld};
 
@@ -18,11 +18,13 @@ const SHORTEST_START: usize = 6;
 #[derive(Debug, Default)]
 pub struct Survey {
     pub hosts: Vec<(ProcessId, Result<HostStatus, OperatorError>)>,
-    /// These four are empty until [`Operator::consult_stations`] fills them.
+    /// These five are empty until [`Operator::consult_stations`] fills them.
     pub recorded: BTreeMap<SessionId, Facts>,
     pub never_noted: BTreeSet<SessionId>,
     pub revoked: BTreeSet<HostId>,
     pub gaps: Vec<Gap>,
+    /// These may have a record that no station which answered has.
+    pub silent_witnesses: Vec<StationId>,
 }
 
 /// One session, as each host that holds it sees it.
@@ -50,6 +52,8 @@ pub enum NameError {
     Unsure { name: String, gap: Box<Gap> },
     #[error("session {id} is called `{name}` already; close it, or choose another name")]
     Taken { name: String, id: SessionId },
+    #[error("`{0}` was taken when this request was first made; make a new request, with another key")]
+    WasTaken(String),
     #[error("`{0}` would be taken for an id; choose another name")]
     LikeAnId(String),
     #[error("a name may have at most {most} bytes, and this has {0}", most = super::LONGEST_NAME)]

@@ -12,14 +12,15 @@
 //! 3. Once the next command has passed its other checks, every station refuses the session a first note. If one has
 //!    noted it meanwhile, the command fails and the session carries on.
 //!
-//! Only then is the session recorded as closed.
+//! Only then is the session recorded as closed. A crew that holds it is then asked to close it, and deletes it if its own
+//! log too has nothing but the founding.
 
 use std::time::Duration;
 
-use statite_protocol::wire::{State, StationRequest, Wanted};
-use statite_protocol::{End, SessionId};
+use statite_protocol::wire::{Request, SessionStatus, State, StationRequest, Wanted};
+use statite_protocol::{End, FOUNDING_ENTRIES, Position, SessionId};
 
-use super::{NameError, Operator, OperatorError, Survey};
+use super::{Call, NameError, Operator, OperatorError, SessionSurvey, Survey};
 
 /// A command founds its session within this time of naming it, even if another site's station is silent.
 const FOUNDING_TIME: Duration = Duration::from_secs(5);
@@ -31,10 +32,17 @@ impl Survey {
             matches!(it.state(), Some(State::Lost | State::Unmarked { .. }))
                 && self.never_noted.contains(&it.id())
                 && self.holds_its_name(it)
+                && it.holders.iter().all(|(_, held)| has_only_its_founding(held))
         });
         let unheld = self.unheld().into_iter().filter(|it| it.is_unstarted);
         unheld.map(|it| it.id).chain(stuck.map(|it| it.id())).collect()
     }
+}
+
+/// Stations that have gone back to backups from the session's naming also say that it has never run.
+fn has_only_its_founding(held: &SessionStatus) -> bool {
+    let start = if held.restored_from.is_empty() { Position::GENESIS } else { Position::RESTORED };
+    held.served_end().index.0 <= start.index.0 + FOUNDING_ENTRIES.0 && held.base_ahead().is_none()
 }
 
 impl Operator {
@@ -68,7 +76,25 @@ impl Operator {
                 return Err(NameError::Taken { name: label.name, id }.into());
             }
             self.record_end(label.site, id, End::Closed).ensure_all_answered()?;
+            if let Some(held) = survey.get(id).filter(|it| it.source().is_some()) {
+                self.close_on_hosts(held);
+            }
         }
         Ok(())
+    }
+
+    /// The name is free whether or not this succeeds.
+    fn close_on_hosts(&mut self, mut session: SessionSurvey) {
+        let close = Call::Node(Request::Close { session: session.id(), force: false });
+        self.within(FOUNDING_TIME, |operator| {
+            if let Some(source) = session.source() {
+                _ = operator.call(source.in_cell(session.cell), &close);
+            }
+            match operator.follow(&session).filter(SessionSurvey::is_open) {
+                Some(newer) => session = newer,
+                None => return Some(()),
+            }
+            None
+        });
     }
 }

@@ -16,6 +16,7 @@ use statite_client::LocalStation;
 use statite_cluster::Cluster;
 use statite_http::{Request, Response, Server, StatusCode, Stopper};
 use statite_net::StationId;
+use statite_protocol::StationReadiness;
 use statite_terminal::SessionHeadsets;
 
 use crate::observations::Observations;
@@ -91,14 +92,15 @@ impl Metrics {
             (self.cluster.newest(), &*self.observations);
         let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
         let in_range = sky.site_named(&self.id.site).map_or(0, |site| sky.in_range(site, now).len());
+        let has_records = matches!(self.witness.readiness(), StationReadiness::Ready | StationReadiness::Refilling);
         let expiry = self.witness.credential().certificate().expires;
         let expiry = expiry
             .map_or(f64::INFINITY, |it| it.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64());
         for (name, help, value) in [
             (
                 "station_noting",
-                "Whether its disk keeps up, and hosts accept it",
-                (!self.witness.is_disk_stalled() && !self.witness.is_rejected()).into(),
+                "Whether its disk keeps up, it has its site's records, and hosts accept it",
+                (has_records && !self.witness.is_disk_stalled() && !self.witness.is_rejected()).into(),
             ),
             ("site_hosts_in_range", "Hosts that the sky puts in range of the site", in_range as f64),
             (

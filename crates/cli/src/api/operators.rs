@@ -26,6 +26,11 @@ impl Operators {
         let idle = self.idle.lock().pop();
         let mut operator = idle.map_or_else(|| self.first.lock().fork(), Ok)?;
         operator.reset();
+        // All share what any has learnt.
+        let newest = operator.cluster().newest();
+        if newest.configuration.stamp != operator.cluster().configuration.stamp {
+            operator.use_cluster(newest);
+        }
         let result = work(&mut operator);
         let mut idle = self.idle.lock();
         if idle.len() < MOST_IDLE {

@@ -58,12 +58,12 @@ impl Code {
             Self::Unauthorized => "the secret is missing or wrong",
             Self::NotFound => "there is no such session",
             Self::MethodNotAllowed => "the path does not have this method",
-            Self::NameTaken => "an open session that another request created has this name",
+            Self::NameTaken => "an open session that another request created has this name, or had it when this request was first made",
             Self::SessionClosed => "the session has been closed",
             Self::ClientRevoked => "this client has been revoked; give the headset another number",
             Self::UnknownSite => "the cluster has no such site, or none with stations",
             Self::UnusableApp => {
-                "the app is not listed, or no host that answers has it, or it calls a service that it may not"
+                "the app is not listed, or no host has it, or it calls a service that it may not"
             }
             Self::Busy => "the server has too many requests, and has not begun this one. Repeat it",
             Self::Unavailable => {
@@ -108,7 +108,7 @@ impl From<OperatorError> for Problem {
 impl From<NameError> for Problem {
     fn from(error: NameError) -> Self {
         match error {
-            NameError::Taken { .. } => Code::NameTaken.because(error),
+            NameError::Taken { .. } | NameError::WasTaken(_) => Code::NameTaken.because(error),
             NameError::LikeAnId(_) | NameError::TooLong(_) => Code::BadRequest.because(error),
             _ => Code::Unavailable.because(error),
         }

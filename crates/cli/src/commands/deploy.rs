@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(default_value = ".")]
     project: PathBuf,
     /// Wait for up to this long until the hosts that took the app have compiled it
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, value_parser = crate::lifetime::duration, value_name = "TIME")]
     wait: Option<Duration>,
     /// Wait only for the hosts that are in range of this site, or will be when the wait is over
     #[arg(long, requires = "wait")]

@@ -78,7 +78,7 @@ struct Drain {
     #[arg(long)]
     undo: bool,
     /// How long to wait for the last session to leave
-    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "2m", value_parser = crate::lifetime::duration, value_name = "TIME")]
     wait: Duration,
     #[command(flatten)]
     operator: OperatorArgs,

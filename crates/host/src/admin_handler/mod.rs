@@ -78,7 +78,7 @@ impl AdminHandler {
         operator: Peer,
         bytes: &Bytes,
         endpoint: &mut Endpoint,
-        operate: impl FnOnce(Request) -> Response,
+        mut operate: impl FnMut(Request) -> Response,
     ) -> Option<Reply> {
         let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
         Some(match call {

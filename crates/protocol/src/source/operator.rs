@@ -230,3 +230,9 @@ impl Source {
         Role::Source { successor, standby: self.placement.standby(), fence_after }
     }
 }
+
+/// The entries of recoveries that are not confirmed do not count.
+pub(super) fn has_only_its_founding(member: &Member) -> bool {
+    let consensus = &member.consensus;
+    consensus.crew().served_part(consensus.end()).index.0 <= consensus.spec.start().index.0 + crate::FOUNDING_ENTRIES.0
+}

@@ -29,7 +29,7 @@ pub use self::held::{HeldCounts, HeldMessages};
 pub use self::init::{Initialization, StationReadiness};
 pub use self::list::StationList;
 pub use self::losses::SiteRecords;
-pub use self::record::StationRecord;
+pub use self::record::{FOUNDING_ENTRIES, StationRecord};
 use self::refill::Refill;
 use crate::wire::{
     FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation, Vouch,

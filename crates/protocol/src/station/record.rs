@@ -8,7 +8,7 @@ use crate::wire::{HostRequest, Refill};
 use crate::{End, Facts, Index, Rank, RequestDigest, Seq, SessionId, Term};
 
 /// A new log has this many before any client is served: its first term's, and the app's first turn.
-const FOUNDING_ENTRIES: Index = Index(2);
+pub const FOUNDING_ENTRIES: Index = Index(2);
 
 /// The default is the record of a session that the station has never heard of, or has forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, default_value = "365d", value_name = "TIME")]
     expires: Lifetime,
     /// How long to wait for the new stations to be started
-    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = crate::lifetime::duration)]
     wait: Duration,
     // It reopens sessions that no station can vouch for. There is no gain to measure. It is off because only the operator
     // knows whether disks were put back. Give it after an upgrade from a build without stations. See journal/stations.md.

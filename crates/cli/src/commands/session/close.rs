@@ -69,7 +69,7 @@ pub struct Options {
     #[arg(long, conflicts_with_all = ["force", MANY])]
     accept_doubtful_effects: bool,
     /// How long to wait for it to close. With --save, that long again for it to stop, and for calls that are open
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "10s", value_parser = crate::lifetime::duration, value_name = "TIME")]
     wait: Duration,
 }
 

@@ -192,7 +192,7 @@ pub fn find_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Resul
     Ok(bundle.bytes().clone())
 }
 
-pub fn read_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bundle> {
+fn read_bundle(operator: &mut Operator, survey: &Survey, app: &str) -> Result<Bundle> {
     let Ok(hash) = blake3::Hash::from_hex(app) else {
         let bundle = movable_bundle(Path::new(app))?;
         operator.assets = AssetSource::Memory(bundle.loaded_parts());

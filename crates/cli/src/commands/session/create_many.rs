@@ -4,7 +4,6 @@
 //! every host, which takes as long as a dead one is dialled.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -15,6 +14,7 @@ use serde_json::json;
 use statite_admin::{NameError, Operator, OperatorError, SessionSurvey, Survey};
 use statite_protocol::wire::State;
 use statite_protocol::{BundleHash, Index, SessionId};
+use statite_sky::input::read_text;
 
 use super::condition::waits_for;
 use super::create::{Args, Order, create, find_app};
@@ -100,10 +100,11 @@ pub fn run(args: &Args, operator: &mut Operator) -> Result<Outcome> {
 }
 
 fn read(path: &Path) -> Result<Vec<Entry>> {
-    let entries: Vec<Entry> = serde_json::from_slice(&fs::read(path).into_diagnostic()?).into_diagnostic()?;
+    let entries: Vec<Entry> = serde_json::from_str(&read_text(path).map_err(miette::Report::msg)?).into_diagnostic()?;
     ensure!(!entries.is_empty(), "it lists no session");
     let mut names = BTreeSet::new();
     for Entry { name, .. } in &entries {
+        ensure!(!name.is_empty(), "it lists a session without a name");
         ensure!(names.insert(name), "it lists {} twice", printable(name));
     }
     Ok(entries)

@@ -91,7 +91,7 @@ Examples:
         #[arg(long, value_parser = host_id, value_name = "HOST")]
         to: Option<HostId>,
         /// How long to wait for it to arrive
-        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
+        #[arg(long, default_value = "30s", value_parser = crate::lifetime::duration, value_name = "TIME")]
         wait: Duration,
     },
     Upgrade(upgrade::Args),

@@ -74,7 +74,7 @@ pub struct Args {
     #[arg(long, default_value = "cranelift")]
     engine: Engine,
     /// How long to wait for its first commit
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "30s", value_parser = crate::lifetime::duration, value_name = "TIME")]
     wait: Duration,
 }
 

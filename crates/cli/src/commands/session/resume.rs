@@ -83,7 +83,7 @@ struct Options {
     #[arg(long, conflicts_with_all = ["accept_loss", MANY])]
     drop_event: bool,
     /// How long to wait for it to serve
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "10s", value_parser = crate::lifetime::duration, value_name = "TIME")]
     wait: Duration,
 }
 

@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, conflicts_with = MANY)]
     fail_unfinished: bool,
     /// How long to wait for the outcome
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, default_value = "60s", value_parser = crate::lifetime::duration, value_name = "TIME")]
     wait: Duration,
 }
 
