@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, sky_of, wait_for
+from harness import Cluster, apps, case, demand, machine, need, sky_of, wait_for
 
 HOSTS, OVERHEAD = 132, range(7)
 # The first two would otherwise be every session's founders.
@@ -94,7 +94,6 @@ def a_silent_crew_keeps_its_name() -> None:
 
 
 @case("O2380", seconds=30, cores=2, memory_gib=3)
-@expected_to_fail("no session can be created")
 def stations_restart_beside_hosts_that_have_long_been_dead() -> None:
     cluster, app = large_sky(), counter(1)
     cluster.serve("job", app)

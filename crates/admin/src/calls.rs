@@ -113,7 +113,11 @@ pub enum Call {
     /// Has the host compile a bundle that it holds. Answered at once, with `IsPrepared`.
     PrepareBundle([u8; 32]),
     /// As `Node`, but refused unless the host is the session's source, which runs this version and has no upgrade under way.
-    IfRunning { session: SessionId, version: [u8; 32], request: Request },
+    IfRunning {
+        session: SessionId,
+        version: [u8; 32],
+        request: Request,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

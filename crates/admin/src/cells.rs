@@ -80,7 +80,8 @@ impl Operator {
         }
         let mut choices = self.choices.lock();
         choices.retain(|_, it| it.until.elapsed() < CHOICE_LASTS);
-        let is_unseen = |it: &&Choice| it.until >= asked_at && it.session.is_none_or(|id| !counted.contains(&id));
+        let is_unseen =
+            |it: &&Choice| it.until >= asked_at && it.session.is_none_or(|id| !counted.contains(&id));
         for choice in choices.values().filter(is_unseen).filter(|it| it.site == site) {
             if let Some(cell) = cells.get_mut(usize::from(choice.cell.0)) {
                 cell.add(true, choice.needs.state_bytes as f64, choice.needs.cores.into());
@@ -93,7 +94,10 @@ impl Operator {
 
     /// Call it before the session is founded, in the current cell.
     pub(super) fn name_choice(&self, new: &NewSession, session: SessionId) {
-        self.choices.lock().entry(new.salt).and_modify(|it| (it.cell, it.session) = (self.cell, Some(session)));
+        self.choices
+            .lock()
+            .entry(new.salt)
+            .and_modify(|it| (it.cell, it.session) = (self.cell, Some(session)));
     }
 
     /// The session has been founded, or will not be.

@@ -236,7 +236,9 @@ impl Operator {
             let earlier = || records.started_by(digest?);
             match rivals(&records).into_keys().next().or_else(earlier) {
                 Some(id) => Err(NameError::Taken { name: spec.name.clone(), id }.into()),
-                None if digest.is_some_and(|it| records.has_refused(it)) => Err(NameError::WasTaken(spec.name.clone()).into()),
+                None if digest.is_some_and(|it| records.has_refused(it)) => {
+                    Err(NameError::WasTaken(spec.name.clone()).into())
+                }
                 None => Ok(()),
             }
         };
@@ -254,7 +256,8 @@ impl Operator {
         });
         // Rivals that came second at the first station show until they have withdrawn. Of rivals at two sites, the higher
         // id withdraws at once, so that the other can go ahead.
-        let goes_first = |(id, it): (SessionId, Facts)| id < session && it.label.is_some_and(|it| it.site != spec.site);
+        let goes_first =
+            |(id, it): (SessionId, Facts)| id < session && it.label.is_some_and(|it| it.site != spec.site);
         let claimed = claimed.and_then(|()| {
             let mut verdict = Ok(());
             self.within(WITHDRAWING_TIME, |operator| {

@@ -126,7 +126,8 @@ impl Records {
 
     /// The silent stations for which no other of their site can speak. While there is one, a missing record shows nothing.
     pub(super) fn silent_witnesses(&self) -> impl Iterator<Item = StationId> {
-        let is_spoken_for = |site| self.answers().any(|(it, answer)| it.site == site && !answer.may_lack_sessions);
+        let is_spoken_for =
+            |site| self.answers().any(|(it, answer)| it.site == site && !answer.may_lack_sessions);
         self.silent().into_iter().filter(move |station| !is_spoken_for(station.site))
     }
 

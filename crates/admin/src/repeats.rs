@@ -64,7 +64,10 @@ impl Operator {
             records.ensure_all_answered()?;
             // An attempt reads after it has written, as a refusal does. So one that is not under way now will see this.
             if records.has_refused(request) && !records.is_under_way(request) {
-                let refusal = rival.map_or(NameError::WasTaken(name.into()), |id| NameError::Taken { name: name.into(), id });
+                let refusal = rival.map_or(NameError::WasTaken(name.into()), |id| NameError::Taken {
+                    name: name.into(),
+                    id,
+                });
                 return Err(OperatorError::from(refusal).into());
             }
             if attempt == ATTEMPTS {
@@ -77,7 +80,9 @@ impl Operator {
                 .and_then(|abandoned| self.close_abandoned(&survey, &abandoned))
                 .and_then(|()| self.create(&new));
             match created {
-                Err(OperatorError::Name(NameError::Taken { id, .. })) if self.keeps_name(&survey, id, request) => {
+                Err(OperatorError::Name(NameError::Taken { id, .. }))
+                    if self.keeps_name(&survey, id, request) =>
+                {
                     rival = Some(id);
                     self.record_refusal(request, site, name)?;
                     let mut cut_short = survey.unstarted();
@@ -99,14 +104,22 @@ impl Operator {
             let facts = records.get(session).unwrap_or_default();
             match facts.end != End::Open || records.is_named_by(session, request) {
                 true => Some(false),
-                false => (is_held || facts.crew.is_some() || records.started().contains(&session)).then_some(true),
+                false => {
+                    (is_held || facts.crew.is_some() || records.started().contains(&session)).then_some(true)
+                }
             }
         });
         verdict == Some(true)
     }
 
-    fn record_refusal(&mut self, request: RequestDigest, site: SiteName, name: &str) -> Result<(), OperatorError> {
-        let facts = Facts { label: Some(Label { name: name.into(), site }), end: End::Closed, ..Facts::default() };
+    fn record_refusal(
+        &mut self,
+        request: RequestDigest,
+        site: SiteName,
+        name: &str,
+    ) -> Result<(), OperatorError> {
+        let facts =
+            Facts { label: Some(Label { name: name.into(), site }), end: End::Closed, ..Facts::default() };
         let refusal = StationRequest::AnnounceFor(id_of_refusal(request), facts.into(), request);
         self.ask_for_records(&self.stations_at(site), refusal).ensure_all_answered()
     }

@@ -5,7 +5,8 @@ use statite_protocol::{BundleHash, HostId, ProtocolVersion, SessionId};
 
 use super::{Call, Operator, OperatorError, Reply, SessionSurvey};
 
-pub(super) const OTHER_VERSION: &str = "it no longer runs the version for which it was chosen, or is being upgraded";
+pub(super) const OTHER_VERSION: &str =
+    "it no longer runs the version for which it was chosen, or is being upgraded";
 
 impl SessionSurvey {
     /// The version that it runs, if that is known. Any holder but a confirmed source with the lease may be behind.
@@ -22,7 +23,12 @@ impl Operator {
     }
 
     /// Sends a request that begins a close.
-    pub fn call_source(&mut self, source: HostId, session: &SessionSurvey, request: Request) -> Result<Reply, OperatorError> {
+    pub fn call_source(
+        &mut self,
+        source: HostId,
+        session: &SessionSurvey,
+        request: Request,
+    ) -> Result<Reply, OperatorError> {
         let status = session.status();
         let call = match self.required_version {
             Some(version) if status.crew.version >= ProtocolVersion::SEVEN => {
@@ -30,7 +36,10 @@ impl Operator {
             }
             // Its source may not know that call, so the last look must do.
             Some(version) if !stays_on(status, version) => {
-                return Err(OperatorError::Refused { host: self.process(source), reason: OTHER_VERSION.into() });
+                return Err(OperatorError::Refused {
+                    host: self.process(source),
+                    reason: OTHER_VERSION.into(),
+                });
             }
             _ => Call::Node(request),
         };
@@ -46,7 +55,9 @@ pub fn operate_if_running(
     mut operate: impl FnMut(Request) -> Response,
 ) -> Response {
     match operate(Request::Status) {
-        Response::Status(host) if host.sessions.iter().any(|it| it.session == session && stays_on(it, version)) => {
+        Response::Status(host)
+            if host.sessions.iter().any(|it| it.session == session && stays_on(it, version)) =>
+        {
             operate(request)
         }
         _ => Response::Refused(OTHER_VERSION.into()),

@@ -21,7 +21,9 @@ impl FromStr for Lifetime {
     fn from_str(text: &str) -> Result<Self, String> {
         match text {
             "never" => Ok(Self(None)),
-            _ => duration(text).map(|it| Self(Some(it))).map_err(|expected| format!("{expected}, or `never`")),
+            _ => {
+                duration(text).map(|it| Self(Some(it))).map_err(|expected| format!("{expected}, or `never`"))
+            }
         }
     }
 }

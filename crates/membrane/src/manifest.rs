@@ -233,7 +233,8 @@ pub enum ManifestError {
 impl Manifest {
     /// Whether an app could be called so.
     pub fn is_name(name: &str) -> bool {
-        (1..=64).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+        (1..=64).contains(&name.len())
+            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
     }
 
     /// The name under which tools look for a manifest in a project's directory.
@@ -277,9 +278,8 @@ impl Manifest {
         }
 
         let Self { name, limits, workers, .. } = self;
-        let require_name = |key, name: &str| {
-            require(Self::is_name(name), key, name, "1 to 64 letters, digits, `-` or `_`")
-        };
+        let require_name =
+            |key, name: &str| require(Self::is_name(name), key, name, "1 to 64 letters, digits, `-` or `_`");
         let require_memory = |key, mib: u32| require((1..=4096).contains(&mib), key, mib, "from 1 to 4096");
         let require_time = |key, time: Duration| {
             require(!time.is_zero() && time <= Limits::LONGEST_TURN, key, time, "above zero and at most 300s")

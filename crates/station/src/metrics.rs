@@ -92,7 +92,8 @@ impl Metrics {
             (self.cluster.newest(), &*self.observations);
         let (sky, now) = (&cluster.sky, cluster.sky_time(Instant::now()));
         let in_range = sky.site_named(&self.id.site).map_or(0, |site| sky.in_range(site, now).len());
-        let has_records = matches!(self.witness.readiness(), StationReadiness::Ready | StationReadiness::Refilling);
+        let has_records =
+            matches!(self.witness.readiness(), StationReadiness::Ready | StationReadiness::Refilling);
         let expiry = self.witness.credential().certificate().expires;
         let expiry = expiry
             .map_or(f64::INFINITY, |it| it.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64());

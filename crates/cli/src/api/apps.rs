@@ -69,10 +69,15 @@ impl KnownApps {
 /// The app is blamed only if every host has denied having it, or a compiler has finished and refused it.
 fn fetch(operator: &mut Operator, survey: &Survey, hash: BundleHash) -> Result<(Bundle, Needs), Problem> {
     let bytes = operator.download(&mut survey.answering_in(None), hash).map_err(|error| {
-        let is_unheard = |(it, status): &(_, Result<_, _>)| status.is_err() && operator.cluster().file.is_usable(*it);
-        let is_denied = matches!(error, OperatorError::Refused { .. }) && !survey.hosts.iter().any(is_unheard);
+        let is_unheard =
+            |(it, status): &(_, Result<_, _>)| status.is_err() && operator.cluster().file.is_usable(*it);
+        let is_denied =
+            matches!(error, OperatorError::Refused { .. }) && !survey.hosts.iter().any(is_unheard);
         let code = if is_denied { Code::UnusableApp } else { Code::Unavailable };
-        code.because(format!("no host that answers has the app {}; run `statite deploy`", blake3::Hash::from(hash)))
+        code.because(format!(
+            "no host that answers has the app {}; run `statite deploy`",
+            blake3::Hash::from(hash)
+        ))
     })?;
     let bundle = Bundle::decode(bytes).map_err(|error| Code::UnusableApp.because(error))?;
     statite_membrane::admit(&bundle).map_err(|rejection| match rejection.0[..] {

@@ -58,7 +58,9 @@ impl Code {
             Self::Unauthorized => "the secret is missing or wrong",
             Self::NotFound => "there is no such session",
             Self::MethodNotAllowed => "the path does not have this method",
-            Self::NameTaken => "an open session that another request created has this name, or had it when this request was first made",
+            Self::NameTaken => {
+                "an open session that another request created has this name, or had it when this request was first made"
+            }
             Self::SessionClosed => "the session has been closed",
             Self::ClientRevoked => "this client has been revoked; give the headset another number",
             Self::UnknownSite => "the cluster has no such site, or none with stations",

@@ -123,7 +123,8 @@ pub fn find(operator: &mut Operator, id: SessionId) -> Result<Found, Problem> {
             Ok(Found { session: Session::from(&*it), cell: it.cell, held: None })
         }
         (Err(NameError::Unknown(_)), _) => Err(match survey.silent_witnesses.first() {
-            Some(station) => Code::Unavailable.because(format!("station {station} does not answer, and may know session {id}")),
+            Some(station) => Code::Unavailable
+                .because(format!("station {station} does not answer, and may know session {id}")),
             None => Code::NotFound.because(format!("there is no session {id}")),
         }),
         (Err(error), _) => Err(error.into()),

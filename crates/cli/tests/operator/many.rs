@@ -76,7 +76,8 @@ fn an_apps_sessions_are_upgraded_resumed_saved_and_closed_together() {
     let index = fs::read_to_string(fleet.path("saves/index.tsv")).unwrap();
     let newest = index.lines().last().unwrap().split('\t').nth(1).unwrap();
     assert_eq!(newest, damaged, "{index}");
-    let set_aside = fs::read_dir(fleet.path("saves")).unwrap().map(|it| it.unwrap().path().join("state.base"));
+    let set_aside =
+        fs::read_dir(fleet.path("saves")).unwrap().map(|it| it.unwrap().path().join("state.base"));
     assert_eq!(set_aside.filter(|it| fs::read(it).is_ok_and(|base| base.is_empty())).count(), 1);
     fleet.json(&format!("replay saves/{newest}"));
 

@@ -73,6 +73,10 @@ pub enum ArchiveError {
     App(String),
     #[error("the save cannot be restored, because its replay {0}")]
     Diverged(Divergence),
+    #[error(
+        "the save's entry at {0} is of a later protocol version than this build speaks; run a newer build"
+    )]
+    TooNew(Position),
     #[error("the session's copies disagree, so it is kept; `statite session save` keeps each host's state")]
     CopiesDisagree,
     #[error("the save cannot be restored, because the session's copies had diverged")]

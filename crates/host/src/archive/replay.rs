@@ -6,8 +6,8 @@ use std::io::{BufRead, BufReader, Read};
 use bytes::Bytes;
 use statite_membrane::{Bindings, Bundle, Engine, LogLevel, PartHash, Program, SystemBindings, Wasm};
 use statite_protocol::{
-    BaseMetadata, BundleHash, Digest, Divergence, Entry, Failure, Machine, Note, Outcome, Position, Seq,
-    SessionSpec, Suspension, Trusting, wire,
+    BaseMetadata, BundleHash, Crew, Digest, Divergence, Entry, EntryKind, Failure, Machine, Note, Outcome,
+    Position, ProtocolVersion, Recording, Seq, SessionSpec, Suspension, Trusting, wire,
 };
 use statite_store::{BaseReader, Bundles};
 use statite_transfer::Base;
@@ -100,8 +100,13 @@ impl Archive {
             for entry in
                 entries.iter().filter(|it| trusted == Trusting::Source || it.position <= saved.through)
             {
+                if has_later_crew(entry) {
+                    return Err(ArchiveError::TooNew(entry.position));
+                }
                 let outcome = match machine.replay_trusting(entry, trusted) {
                     Ok(outcome) => outcome,
+                    // The save's hashes hold, so this is what its source wrote.
+                    Err(_) if is_unreadable(entry) => return Err(ArchiveError::TooNew(entry.position)),
                     Err(unable) if unable.is_hosts_fault => return Err(app_error(unable.why)),
                     Err(divergence) => {
                         return Ok(Run { machine, turns, divergence: Some(divergence), committed_effects });
@@ -185,6 +190,17 @@ impl Archive {
         log.take(u64::from_le_bytes(length)).read_to_end(&mut part).map_err(self.failed(LOG))?;
         wire::decode(&part).map(Some).map_err(|problem| self.damaged(LOG, problem))
     }
+}
+
+fn has_later_crew(entry: &Entry) -> bool {
+    entry.kind == EntryKind::Crew
+        && wire::decode::<Crew>(&entry.data).is_ok_and(|crew| crew.version > ProtocolVersion::newest())
+}
+
+fn is_unreadable(entry: &Entry) -> bool {
+    entry.kind == EntryKind::Turns
+        && !entry.data.is_empty()
+        && wire::decode::<Recording>(&entry.data).is_err()
 }
 
 /// Bindings that supply only bundles, which is all that replay asks for.

@@ -234,5 +234,6 @@ impl Source {
 /// The entries of recoveries that are not confirmed do not count.
 pub(super) fn has_only_its_founding(member: &Member) -> bool {
     let consensus = &member.consensus;
-    consensus.crew().served_part(consensus.end()).index.0 <= consensus.spec.start().index.0 + crate::FOUNDING_ENTRIES.0
+    consensus.crew().served_part(consensus.end()).index.0
+        <= consensus.spec.start().index.0 + crate::FOUNDING_ENTRIES.0
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Station, StationAction};
-use crate::wire::{self, FromStation, PeerStationMessage, StartId};
+use crate::wire::{self, FromStation, PageCoverage, PeerStationMessage, StartId};
 use crate::{SessionId, Ticket, Time};
 
 /// A page must fit a datagram.
@@ -39,6 +39,8 @@ struct Copying {
     includes: Option<BTreeSet<u32>>,
     /// Some page so far came from a station that had lost records.
     is_partial: bool,
+    /// The first page's, while all pages are from one start.
+    coverage: Option<PageCoverage>,
 }
 
 impl Site {
@@ -134,7 +136,7 @@ impl<P: Clone> Station<P> {
     }
 
     pub(super) fn on_catch_up(&mut self, now: Time, through: P, other: u32, message: PeerStationMessage) {
-        let (includes, from, records, next, is_partial) = match message {
+        let (includes, from, records, next, is_partial, coverage) = match message {
             PeerStationMessage::Ask(from, start) => {
                 // A new station runs before it is listed. Copying it now keeps this one current once it is.
                 self.site.begin_copying(other);
@@ -159,10 +161,11 @@ impl<P: Clone> Station<P> {
                 next,
                 is_initialized,
                 may_lack_sessions,
+                coverage,
                 ..
             } => {
                 self.checked.extend(checked);
-                (includes, from, records, next, may_lack_sessions || !is_initialized)
+                (includes, from, records, next, may_lack_sessions || !is_initialized, coverage)
             }
         };
         for (session, copied) in records {
@@ -177,11 +180,20 @@ impl<P: Clone> Station<P> {
         if let Some(earlier) = copying.take_if(|it| it.next == from) {
             let includes = earlier.includes.map(|it| &it & &includes).unwrap_or(includes);
             let is_partial = is_partial || earlier.is_partial;
+            let coverage = match from == SessionId::default() {
+                true => coverage,
+                false => earlier.coverage.filter(|first| coverage.is_some_and(|it| it.start == first.start)),
+            };
             site.last_write = Some(self.ticket);
             site.has_copied_all_sessions |= next.is_none() && !is_partial;
             match next {
-                Some(next) => *copying = Some(Copying { next, includes: Some(includes), is_partial }),
-                None => site.copied.extend(includes),
+                Some(next) => {
+                    *copying = Some(Copying { next, includes: Some(includes), is_partial, coverage })
+                }
+                None => {
+                    site.copied.extend(includes);
+                    coverage.into_iter().for_each(|it| self.taken_over.add(it));
+                }
             }
             if site.is_current() {
                 site.copied_for.clear();
@@ -213,6 +225,7 @@ impl<P: Clone> Station<P> {
             checked: records.iter().map(|&(session, _)| session).filter(|it| !self.is_in_doubt(it)).collect(),
             records,
             next,
+            coverage: self.coverage_for_page(from),
         }
     }
 

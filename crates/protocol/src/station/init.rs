@@ -6,7 +6,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Station, StationRecord};
-use crate::wire::Coverage;
 use crate::{End, Facts, SessionId, Time};
 
 /// What an operator has said of a station's directory.
@@ -94,12 +93,6 @@ impl<P: Clone> Station<P> {
     pub(super) fn may_lack_earlier_records(&self, now: Time) -> bool {
         let is_added = self.initialization == Initialization::FirstDisk && self.site.has_earlier_station();
         is_added && self.has_lost_records(now)
-    }
-
-    /// Emptied stations beside silent crews look like a new site's, so only an operator can say which they are.
-    pub(super) fn coverage(&self) -> Coverage {
-        let is_whole = self.initialization == Initialization::OfNewSite && self.has_missed_no_founding();
-        if is_whole { Coverage::Whole } else { Coverage::Of(self.refill.listed()) }
     }
 
     pub fn readiness(&self, now: Time) -> StationReadiness {

@@ -6,6 +6,7 @@
 
 mod api;
 mod catch_up;
+mod coverage;
 #[cfg(test)]
 mod facts_tests;
 mod held;
@@ -140,6 +141,7 @@ pub struct Station<P> {
     discards_lost_records: bool,
     refill: Refill<P>,
     site: Site,
+    taken_over: coverage::TakenOver,
 }
 
 impl<P: Clone> Station<P> {
@@ -153,6 +155,7 @@ impl<P: Clone> Station<P> {
             records_lost_until: Time::ZERO,
             refill: Refill::new(&records),
             site: Site::default(),
+            taken_over: coverage::TakenOver::default(),
             records,
             changed: BTreeMap::new(),
             ticket: Ticket(1),

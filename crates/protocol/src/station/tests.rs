@@ -223,6 +223,7 @@ fn copy(station: &mut Station<()>, other: u32, start: StartId, includes: &[u32])
         records: Vec::new(),
         checked: Vec::new(),
         next: None,
+        coverage: None,
     };
     send(station, ms(0), HostRequest::FromStation(other, page.into()));
 }

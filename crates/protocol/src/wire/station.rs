@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use statite_sky::ProcessId;
+use statite_sky::{CellId, HostId, ProcessId};
 
 use crate::{Facts, LastCrew, Rank, Seq, SessionId, StationRecord, Term};
 
@@ -83,7 +83,20 @@ pub enum PeerStationMessage {
         /// Those of them that are not [in doubt](StationReport::is_in_doubt).
         checked: Vec<SessionId>,
         next: Option<SessionId>,
+        #[serde(default, with = "crate::wire::since7")]
+        coverage: Option<PageCoverage>,
     },
+}
+
+/// The sender's [`Coverage`], which a station takes over with the last page.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PageCoverage {
+    /// The sender's. After another start, its pages may lack what the first one spoke for.
+    pub start: StartId,
+    /// These two are set only on the first page.
+    pub is_whole: bool,
+    /// Runs of hosts, each from its first to its last.
+    pub processes: Vec<(CellId, HostId, HostId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -205,8 +218,9 @@ pub struct StartId(pub u64);
 /// How far the lack of a record shows that there is no such session. A station cannot tell whether its disk is old.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Coverage {
-    /// It has run since an operator said that its site had had no session.
+    /// It, or a station that it has copied, has run since an operator said that its site had had no session.
     Whole,
-    /// It knows the sessions of these processes, which have listed theirs since it started.
+    /// It knows the sessions of these processes, which have listed theirs since it started, to it or to a station that it
+    /// has copied.
     Of(BTreeSet<ProcessId>),
 }

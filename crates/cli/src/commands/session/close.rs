@@ -90,9 +90,15 @@ pub fn run(args: Args, operator: &mut Operator, context: &Context) -> Result<Out
 impl Action for Options {
     const DONE: &str = "closed";
 
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<SessionResult> {
+    fn take(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        context: &Context,
+    ) -> Result<SessionResult> {
         let save = self.save.as_ref().map(|directory| place_of(session, directory));
-        close(&session.id().to_string(), Self { save, ..self.clone() }, operator, context).map(SessionResult::Tried)
+        close(&session.id().to_string(), Self { save, ..self.clone() }, operator, context)
+            .map(SessionResult::Tried)
     }
 
     fn conclude(&self, operator: &mut Operator, is_at_site: impl Fn(SiteName) -> bool) -> Vec<String> {
@@ -395,7 +401,11 @@ impl Closer {
             }
             _ => {
                 self.has_asked = true;
-                _ = operator.call_source(source, session, Request::Close { session: session.id(), force: self.force })
+                _ = operator.call_source(
+                    source,
+                    session,
+                    Request::Close { session: session.id(), force: self.force },
+                )
             }
         }
         Ok(())

@@ -100,7 +100,8 @@ pub fn run(args: &Args, operator: &mut Operator) -> Result<Outcome> {
 }
 
 fn read(path: &Path) -> Result<Vec<Entry>> {
-    let entries: Vec<Entry> = serde_json::from_str(&read_text(path).map_err(miette::Report::msg)?).into_diagnostic()?;
+    let entries: Vec<Entry> =
+        serde_json::from_str(&read_text(path).map_err(miette::Report::msg)?).into_diagnostic()?;
     ensure!(!entries.is_empty(), "it lists no session");
     let mut names = BTreeSet::new();
     for Entry { name, .. } in &entries {
@@ -134,7 +135,8 @@ fn judge_holder(
             SessionResult::Skipped(Outcome { json, text, is_success: true })
         }
         None => {
-            let waiting = waits_for(&holder).map(|what| format!(", and waits for {what}")).unwrap_or_default();
+            let waiting =
+                waits_for(&holder).map(|what| format!(", and waits for {what}")).unwrap_or_default();
             let text = format!("session {id} has that name already, but is {}{waiting}", holder.state_name());
             SessionResult::Tried(Outcome { json, text, is_success: false })
         }

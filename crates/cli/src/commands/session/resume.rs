@@ -101,7 +101,12 @@ impl Action for Options {
         is_running(session)
     }
 
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<SessionResult> {
+    fn take(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        context: &Context,
+    ) -> Result<SessionResult> {
         if is_running(session) {
             return Ok(SessionResult::skipped(session.state_name()));
         }

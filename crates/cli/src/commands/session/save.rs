@@ -91,7 +91,12 @@ impl Action for SaveEach {
         self.earlier.has_whole_save_of(session.id())
     }
 
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<SessionResult> {
+    fn take(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        context: &Context,
+    ) -> Result<SessionResult> {
         if let Some(since) = self.earlier.since().filter(|_| self.seems_done(session)) {
             return Ok(SessionResult::skipped(format!("saved by an earlier run, at {since} or later")));
         }

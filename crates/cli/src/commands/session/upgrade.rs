@@ -100,7 +100,12 @@ impl Action for Upgrade {
     }
 }
 
-fn upgrade(upgrade: &Upgrade, operator: &mut Operator, name: &str, id: SessionId) -> Result<(Outcome, Upgraded)> {
+fn upgrade(
+    upgrade: &Upgrade,
+    operator: &mut Operator,
+    name: &str,
+    id: SessionId,
+) -> Result<(Outcome, Upgraded)> {
     let hash = upgrade.hash.to_string();
     let outcome = match upgrade.fail_unfinished {
         true => operator.upgrade_failing_inputs(id, &upgrade.bundle, upgrade.wait),

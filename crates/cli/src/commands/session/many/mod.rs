@@ -32,7 +32,12 @@ pub trait Action: Sync {
         false
     }
 
-    fn take(&self, operator: &mut Operator, session: &SessionSurvey, context: &Context) -> Result<SessionResult>;
+    fn take(
+        &self,
+        operator: &mut Operator,
+        session: &SessionSurvey,
+        context: &Context,
+    ) -> Result<SessionResult>;
 
     /// Finishes what an earlier run has left of sessions that are no longer open. Returns what it could not.
     fn conclude(&self, _: &mut Operator, _is_at_site: impl Fn(SiteName) -> bool) -> Vec<String> {

@@ -73,8 +73,12 @@ mod tests {
 
     /// The tasks of each round, if all take equally long. One without state is a check.
     fn rounds(tasks: &[(u32, u64)]) -> Vec<Vec<usize>> {
-        let task =
-            |(number, &(host, mib))| Task { number, hosts: vec![HostId(host)], state_bytes: mib << 20, is_a_check: mib == 0 };
+        let task = |(number, &(host, mib))| Task {
+            number,
+            hosts: vec![HostId(host)],
+            state_bytes: mib << 20,
+            is_a_check: mib == 0,
+        };
         let mut queue = Queue::new(tasks.iter().enumerate().map(task));
         let round = || {
             let started = Vec::from_iter(std::iter::from_fn(|| queue.start()));
@@ -91,7 +95,10 @@ mod tests {
 
     #[test]
     fn sessions_that_need_nothing_do_not_quicken_the_others() {
-        assert_eq!(rounds(&[(0, 0), (0, 1), (0, 0), (0, 1), (0, 1), (0, 1)]), [&[0, 2, 1][..], &[3, 4], &[5]]);
+        assert_eq!(
+            rounds(&[(0, 0), (0, 1), (0, 0), (0, 1), (0, 1), (0, 1)]),
+            [&[0, 2, 1][..], &[3, 4], &[5]]
+        );
     }
 
     #[test]

@@ -134,8 +134,11 @@ impl Report {
     fn conclude(self, lines: Vec<String>, doubts: &[String], is_success: bool) -> Outcome {
         self.bar.finish_and_clear();
         let describe = |(session, result): (&Subject, &SessionResult)| {
-            let details =
-                if let SessionResult::Tried(outcome) | SessionResult::Skipped(outcome) = result { &outcome.json } else { &Value::Null };
+            let details = if let SessionResult::Tried(outcome) | SessionResult::Skipped(outcome) = result {
+                &outcome.json
+            } else {
+                &Value::Null
+            };
             json!({
                 "id": session.id.map_or(details["id"].clone(), |id| id.to_string().into()),
                 "name": session.name, "site": session.site,

@@ -27,7 +27,9 @@ impl FromStr for App {
         match blake3::Hash::from_hex(text) {
             Ok(hash) => Ok(Self::Version(hash.into())),
             Err(_) if Manifest::is_name(text) => Ok(Self::Named(text.into())),
-            Err(_) => Err("give the name in the app's manifest, or the hash of one version, and not a directory"),
+            Err(_) => {
+                Err("give the name in the app's manifest, or the hash of one version, and not a directory")
+            }
         }
     }
 }
@@ -77,5 +79,9 @@ impl Running {
 }
 
 pub fn doubt(session: &SessionSurvey) -> String {
-    format!("{} is {}, and no source confirms which app it runs", printable(&session.status().name), session.state_name())
+    format!(
+        "{} is {}, and no source confirms which app it runs",
+        printable(&session.status().name),
+        session.state_name()
+    )
 }
