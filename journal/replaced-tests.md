@@ -205,3 +205,10 @@ It now also accepts that host's own notice that it left for being too slow. Its 
 
 `lost_donor_spoils_a_sound_base:during_a_delta_sync` killed the donor 2.5 s after the sync began, and failed its set-up in CI when a sync took 1.9 s. The length depends on how far replay has got first. Hurried replay was suspected, but it begins after a second, and that sync began at 0.8.
 The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill's time and the demand are the same, and a second reader found it as strict. It was not run against a build without T905's fix.
+
+## The place of a repeated save
+
+`an_apps_sessions_are_upgraded_resumed_saved_and_closed_together` demanded that a repeated save lie beside a damaged one, which is [O2690](bugs/o2690-repeated-save-of-all-leaves-a-stale-save.md).
+It now demands that the new save has the first place and replays, and that the damaged one is still there.
+
+`own_file_is_called_a_refusal` writes `protocol = 8` in place of 7, since it needs a version that the build does not speak.
