@@ -1,8 +1,12 @@
 //! Commands on many sessions.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::Value;
+use statite_admin::{OperatorError, Upgraded};
+use statite_membrane::Bundle;
+use statite_protocol::wire::Request;
 
 use crate::fleet::{Fleet, eventually};
 use crate::service::Service;
@@ -102,4 +106,32 @@ fn an_apps_sessions_are_upgraded_resumed_saved_and_closed_together() {
     ] {
         fleet.failure(2, &format!("session {line}"));
     }
+}
+
+/// O2684. The upgrade comes between the command's last look and its request.
+#[test]
+fn a_session_that_was_chosen_by_its_version_is_left_alone_once_it_runs_another() {
+    let (fleet, service) = (Fleet::undisturbed(), Service::start());
+    (1..=2).for_each(|version| _ = fleet.write_version(version, &service));
+    fleet.json("session create a --app v1");
+    let (client, mut operator) = (fleet.client("a", 0), fleet.operator());
+    let first = Bundle::read_project(&fleet.path("v1")).unwrap();
+    let mut seen = operator.find("a").unwrap();
+    operator.require_version(first.hash());
+    fleet.json("session upgrade a --app v2");
+
+    eventually("the source refuses the close", || {
+        let Ok((source, _)) = operator.source_of(seen.id()) else { return false };
+        let close = Request::Close { session: seen.id(), force: false };
+        let reply = operator.call_source(source, &seen, close);
+        assert!(reply.is_err(), "{reply:?}");
+        matches!(reply, Err(OperatorError::Refused { .. }))
+    });
+    let back = operator.upgrade(seen.id(), first.bytes(), Duration::from_secs(30)).unwrap();
+    assert!(matches!(back, Upgraded::Refused(_)), "{back:?}");
+    assert_eq!(client.ask(".").count, 1);
+    eventually("the second version is confirmed", || {
+        seen = operator.find("a").unwrap();
+        seen.version().is_some_and(|it| it != first.hash())
+    });
 }
