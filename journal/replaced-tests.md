@@ -211,4 +211,4 @@ The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill'
 `an_apps_sessions_are_upgraded_resumed_saved_and_closed_together` demanded that a repeated save lie beside a damaged one, which is [O2690](bugs/o2690-repeated-save-of-all-leaves-a-stale-save.md).
 It now demands that the new save has the first place and replays, and that the damaged one is still there.
 
-`own_file_is_called_a_refusal` writes `protocol = 8` in place of 7, since it needs a version that the build does not speak.
+`own_file_is_called_a_refusal` replaces the file's `protocol` with 9, where it added a line with 7. A new cluster's file now has that line, and the case needs a version that no build speaks.

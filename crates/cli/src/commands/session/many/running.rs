@@ -1,6 +1,6 @@
 //! Whether a session runs the app that `--running` names.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -68,11 +68,12 @@ impl Running {
             _ if self.or_version == Some(version) => Some(true),
             App::Version(wanted) => Some(*wanted == version),
             App::Named(wanted) => {
-                if !self.names.lock().contains_key(&version) {
+                let mut names = self.names.lock();
+                if let Entry::Vacant(entry) = names.entry(version) {
                     let bundle = operator.download(&mut session.processes(), version).ok()?;
-                    self.names.lock().insert(version, Bundle::decode(bundle).ok()?.manifest().name.clone());
+                    entry.insert(Bundle::decode(bundle).ok()?.manifest().name.clone());
                 }
-                Some(self.names.lock()[&version] == *wanted)
+                Some(names[&version] == *wanted)
             }
         }
     }
