@@ -212,3 +212,8 @@ The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill'
 It now demands that the new save has the first place and replays, and that the damaged one is still there.
 
 `own_file_is_called_a_refusal` replaces the file's `protocol` with 9, where it added a line with 7. A new cluster's file now has that line, and the case needs a version that no build speaks.
+
+## A refused request that is repeated
+
+`http_api:a_request_gives_one_session_however_it_is_repeated` made its newer session with a request that had been refused with `name_taken`. No server can tell that from a delayed copy of the request, which is [O2764](bugs/o2764-name-taken-is-followed-by-a-session.md).
+It now demands that this request is still refused, also after each station has been emptied in turn, and makes the newer session with a third key.

@@ -39,7 +39,8 @@ def a_request_gives_one_session_however_it_is_repeated() -> None:
     late = expect(two.call("create_session", **request("job")), 200)
     demand((late.id, late.state, two.listed()) == (session, "closed", []), f"a repeat after the close gave {late}")
     expect(one.ask_for_token(session), 409, code="session_closed")
-    newer = two.create("job", "another key")
+    expect(two.call("create_session", **request("job", "another key")), 409, code="name_taken")
+    newer = two.create("job", "a third key")
     two.close(session)
     demand(one.create("job") == session and one.listed() == [newer], "a late repeat reached the newer session")
 
