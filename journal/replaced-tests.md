@@ -217,3 +217,5 @@ It now demands that the new save has the first place and replays, and that the d
 
 `http_api:a_request_gives_one_session_however_it_is_repeated` made its newer session with a request that had been refused with `name_taken`. No server can tell that from a delayed copy of the request, which is [O2764](bugs/o2764-name-taken-is-followed-by-a-session.md).
 It now demands that this request is still refused, also after each station has been emptied in turn, and makes the newer session with a third key.
+
+`repeated_create_leaves_a_session:repeated_through_the_api` wanted `status` to name the first attempt unless that was gone from the list. A closed session is listed for some seconds, and `status` has nothing to say of it, so `closed` now counts as gone, as in the case's last demand.

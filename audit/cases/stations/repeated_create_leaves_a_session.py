@@ -56,6 +56,6 @@ def repeated_through_the_api() -> None:
     api.offer(cluster, "echo", app)
     session = api.expect(api.Server(cluster).call("create_session", **api.request(NAME)), 201).id
     said = cluster.attempt("status").text
-    is_clear = f"{NAME} is " not in said and (first in said or len(cluster.sessions()) == 1)
+    is_clear = f"{NAME} is " not in said and (first in said or cluster.state(first) in (None, "closed"))
     demand(is_clear, f"status leads to the wrong session: {said}")
     demand_only(cluster, session)

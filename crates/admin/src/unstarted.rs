@@ -83,14 +83,14 @@ impl Operator {
         Ok(())
     }
 
-    /// Waits until it is deleted. The name is free whether or not this succeeds.
+    /// The name is free whether or not this succeeds.
     fn close_on_hosts(&mut self, mut session: SessionSurvey) {
         let close = Call::Node(Request::Close { session: session.id(), force: false });
         self.within(FOUNDING_TIME, |operator| {
             if let Some(source) = session.source() {
                 _ = operator.call(source.in_cell(session.cell), &close);
             }
-            match operator.follow(&session) {
+            match operator.follow(&session).filter(SessionSurvey::is_open) {
                 Some(newer) => session = newer,
                 None => return Some(()),
             }
