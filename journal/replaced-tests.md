@@ -211,3 +211,17 @@ The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill'
 By default a first conflict now waits 5 minutes. Four cases demand a true one sooner: `a_true_conflict_during_a_move`, `a_slow_true_conflict_is_not_doubted`, `nor_is_one_that_outlasts_a_move` and `among_allowed_values`.
 Their service is now declared with `retrying_gateway = false`. Their faults, limits and demands are unchanged. The unit tests, stories and seeded schedules of conflicts likewise pass `is_direct`, and new ones beside them check the default.
 The stories' app now keeps a failed event across an upgrade, as the membrane does.
+
+## The place of a repeated save
+
+`an_apps_sessions_are_upgraded_resumed_saved_and_closed_together` demanded that a repeated save lie beside a damaged one, which is [O2690](bugs/o2690-repeated-save-of-all-leaves-a-stale-save.md).
+It now demands that the new save has the first place and replays, and that the damaged one is still there.
+
+`own_file_is_called_a_refusal` replaces the file's `protocol` with 9, where it added a line with 7. A new cluster's file now has that line, and the case needs a version that no build speaks.
+
+## A refused request that is repeated
+
+`http_api:a_request_gives_one_session_however_it_is_repeated` made its newer session with a request that had been refused with `name_taken`. No server can tell that from a delayed copy of the request, which is [O2764](bugs/o2764-name-taken-is-followed-by-a-session.md).
+It now demands that this request is still refused, also after each station has been emptied in turn, and makes the newer session with a third key.
+
+`repeated_create_leaves_a_session:repeated_through_the_api` wanted `status` to name the first attempt unless that was gone from the list. A closed session is listed for some seconds, and `status` has nothing to say of it, so `closed` now counts as gone, as in the case's last demand.

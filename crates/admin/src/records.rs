@@ -118,9 +118,17 @@ impl Records {
         })
     }
 
-    /// See [`StationAnswer::may_lack_sessions`].
+    /// Whether the site may have a session of which no station has told. See [`StationAnswer::may_lack_sessions`].
     pub(super) fn may_lack_sessions(&self, site: SiteName) -> bool {
         self.answers().any(|(station, answer)| station.site == site && answer.may_lack_sessions)
+            || self.silent_witnesses().any(|station| station.site == site)
+    }
+
+    /// The silent stations for which no other of their site can speak. While there is one, a missing record shows nothing.
+    pub(super) fn silent_witnesses(&self) -> impl Iterator<Item = StationId> {
+        let is_spoken_for =
+            |site| self.answers().any(|(it, answer)| it.site == site && !answer.may_lack_sessions);
+        self.silent().into_iter().filter(move |station| !is_spoken_for(station.site))
     }
 
     pub(super) fn append(&mut self, other: Self) {
@@ -184,6 +192,19 @@ impl Operator {
     pub fn record_end(&mut self, site: SiteName, session: SessionId, end: End) -> Records {
         let written = self.record(site, session, Facts { end, ..Facts::default() });
         self.without_restarted(written)
+    }
+
+    /// Gives these sites' stations each close that one has and another lacks. Returns those that may still lack one.
+    pub fn spread_closes(&mut self, is_at_site: impl Fn(SiteName) -> bool) -> BTreeSet<StationId> {
+        // Only what some station has as open is read, and the others are then asked about that.
+        let records = self.read_records(Wanted::Open);
+        let mut silent = BTreeSet::from_iter(records.silent().into_iter().filter(|it| is_at_site(it.site)));
+        for (session, Facts { label, end, .. }) in records.sessions() {
+            if let Some(label) = label.filter(|it| end != End::Open && is_at_site(it.site)) {
+                silent.extend(self.record_end(label.site, session, end).silent());
+            }
+        }
+        silent
     }
 
     /// Asks the stations that have answered a write again, and drops the answer of any that has restarted since. It may be
