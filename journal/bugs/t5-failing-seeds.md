@@ -71,3 +71,15 @@ A tester took the first four fixes out, and their four stories failed. Under loa
 For the fifth, a real successor was emptied, paused or restarted just before its source set, and in the last run the source then died. Every input was served once, with no refusal, but the tester did not show that a learner got its vote against the advice.
 
 Harsh seed 420000535 misses the limit of 2 s after a loss, at `a70bb72` too. By reading, the simulator counts the kill of a host whose voter was already dead as a new loss. It was not traced further.
+
+## At `58693543`
+A model ran 8,000 seeds from 71300000000, and eight failed. None loses an input, and none has been traced. Later commits may draw other runs from them.
+
+| Seeds | What the simulator reports |
+|---|---|
+| 71300006706 | **An effect is called again, with no fault** |
+| 71300004220, 71300005418, 71300005718 | A session has not reopened 5 s after a power cut |
+| 71300005902, 71300006152 | A client is neither served nor refused within 2 s |
+| 71300006527, 71300006568 | A client is refused after a single fault |
+
+    statite sim --seed 71300006706

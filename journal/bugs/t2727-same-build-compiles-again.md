@@ -1,0 +1,9 @@
+Open. **T2727: a host compiles its apps again if its program's file is new, although the bytes are the same.** After a power cut the JavaScript template reopened in 5.5 to 9.5 s on three cores, against 1.2 s with the kept code. The limit is 5.
+
+- **Trigger.** A restart after a reinstallation or a `chmod`, or from an image that is unpacked at each boot.
+- **Cause.** `Verdicts::code_key` in `crates/membrane/src/load/verdicts.rs` names the build by its length and `ctime`.
+- **Suggested fix.** Name it by its ELF build id, or by a hash of the file.
+
+Found by a model, on real processes at `58693543`.
+
+    audit/cases/run T2727

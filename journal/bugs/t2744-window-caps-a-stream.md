@@ -1,0 +1,9 @@
+Open. **T2744: a client can have only 256 KiB in flight, so video falls ever further behind on a long path.** The `video` profile of `fleet.toml`, 2.7 MB a second, was 3.4 s behind after 15 s on a path of 110 ms and 2.5 Gbit/s, with no refusal. It kept up at 76 ms.
+
+- **Trigger.** A long path, and no fault.
+- **Cause.** `MOST_BYTES` in `stream/window.rs`.
+- **Suggested fix.** Let the window grow to some MiB on a wide link, and pace the burst after an outage.
+
+Found by a model, on real processes at `58693543`.
+
+    audit/cases/run T2744
