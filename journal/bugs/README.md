@@ -1,6 +1,7 @@
 # Bugs
 
-One file for each bug, which begins with "Fixed", "Open" or "Outside the fault model". A bug that is partly fixed is open. Each says who found it. [The known issues](../../docs/known-issues.md) are the open ones.
+One file for each bug, which begins with "Fixed", "Partly fixed", "Open" or "Outside the fault model". Each says who found it.
+[The known issues](../../README.md#known-issues) are all that are not fixed, and any that still has a case that is expected to fail. `audit/test_documents.py` checks that.
 One that no rule can tell from a harmless history is [outside the fault model](../../docs/promises.md#outside-it), and keeps its case.
 
 | Letter | Area |

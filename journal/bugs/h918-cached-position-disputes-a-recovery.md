@@ -1,4 +1,5 @@
-Fixed. **H918: an HTTP cache in front of the service made a plain power cut `disputed`.**
+Partly fixed. **H918: an HTTP cache in front of the service made a plain power cut `disputed`.**
+A cache that also ignores queries and spelling still does. That is left by decision, since ignoring its answer could hide a real loss.
 
 Found by a check against outside specifications and public reports.
 

@@ -1,4 +1,5 @@
-Fixed. **O937: a pong that was not the headset's answer ended a close before the headset had its outputs.**
+Partly fixed. **O937: a pong that was not the headset's answer ended a close before the headset had its outputs.**
+A close still cannot tell whether a headset that never confirms, behind a proxy, has its outputs. Keeping them until it confirms would fail every such close, so that is left by decision.
 
 ## How it showed
 A tester put a slow headset behind a proxy that answers pings. `close` succeeded when the headset had 5 of 202 outputs. It reconnected at 151, and was told `discarded`.

@@ -1,5 +1,6 @@
-Fixed. **R4: repair waited for the app's turns.** During a long turn or an overload, two disks that were emptied 8 s apart lost the session, with spare hosts free.
+Partly fixed. **R4: repair waited for the app's turns.** During a long turn or an overload, two disks that were emptied 8 s apart lost the session, with spare hosts free.
 A change of crew no longer waits, and that loss is fixed. On overloaded hosts of one core, a third whole copy of four sessions of 256 MiB now takes 3 to 6 s, about as long as on idle ones. See [the last section](#repairs-go-before-long-turns).
+The loss of a whole plane still takes two disks of most crews at once. That is left [by decision](../losing-a-plane.md).
 
 ## How it showed
 Found by the independent review of `171906a`.

@@ -1,4 +1,4 @@
-Fixed. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. What remains needs a host that reaches nobody who has seen the retirement.
+Partly fixed. **S2: a host with an empty disk trusted the retired key again.** It did not rejoin, and the holder of that key could read a session through it. What remains needs a host that reaches nobody who has seen the retirement.
 
 ## How it showed
 

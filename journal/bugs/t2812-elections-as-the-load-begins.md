@@ -1,4 +1,4 @@
-Open. **T2812: in one run, all 200 sessions held an election in the same second as the load began, with no fault.** Every input was served, and no client was refused.
+Open. **T2812: in one run, all 200 sessions held an election in the same second as the load began, with no fault.** No client was refused.
 
 - **Trigger.** `plane-pass.toml` on 32 cores, from which the hypervisor withheld 17 s in all.
 - **Cause.** Not traced.

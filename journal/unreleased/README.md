@@ -3,7 +3,7 @@
 Commit `b38d524f` holds features and speed work that were built on `193c9407`. CI refused that work twice. Independent testing had meanwhile found that `193c9407` could lose data,
 so the next commit returns to the tree of `193c9407`, and only fixes followed. The work's separate commits were not kept, so the hashes that these entries name cannot be checked out.
 
-The files here are its journal. **"Fixed" in one of them means fixed in `b38d524f`.** [The known issues](../../docs/known-issues.md) say what is open today.
+The files here are its journal. **"Fixed" in one of them means fixed in `b38d524f`.** [The known issues](../../README.md#known-issues) say what is open today.
 `git diff 193c9407 b38d524f -- journal` also shows what it added to older entries.
 
 ## Finished
