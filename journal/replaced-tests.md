@@ -206,10 +206,11 @@ It now also accepts that host's own notice that it left for being too slow. Its 
 `lost_donor_spoils_a_sound_base:during_a_delta_sync` killed the donor 2.5 s after the sync began, and failed its set-up in CI when a sync took 1.9 s. The length depends on how far replay has got first. Hurried replay was suspected, but it begins after a second, and that sync began at 0.8.
 The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill's time and the demand are the same, and a second reader found it as strict. It was not run against a build without T905's fix.
 
-## Two cases that passed by chance, and the list of bugs
+## Three cases that depended on chance, and the list of bugs
 
 | Test | Change |
 |---|---|
 | `replayed_calls_pass_the_memory_limit` (H2647) | Stricter. It restarts each host where it restarted one, and allows the limit where it allowed 1.5 times that |
 | `handover_drops_a_key_frame` (O2662) | Stricter. It demands that no frame is missed in 100 moves, where it made 30. It stops at the first miss |
+| `early_successor_is_called_late` (K2746) | The same scenario and demand, in a dry run, which uses the same `Seedings::finish` and `Seeding::judge`. It no longer covers the lab's own call of them |
 | The README's list of bugs, in `audit/test_documents.py` | It replaces both tests of `docs/known-issues.md`. It now also covers bugs that are outside the fault model, and any whose case is expected to fail. Nothing checks which heading a bug is under |

@@ -4,6 +4,6 @@ Open. **K2746: the lab's report holds a successor that is seeded early to the 4 
 - **Cause.** With no planned fence to that host, `finish` in `lab/src/seedings.rs` leaves `source_sets_s` empty. `Seeding::judge` takes that for a seeding at full speed.
 - **Suggested fix.** Judge a seeding that is not urgent by its own deadline when there is no fence.
 
-Found by a model, on real processes at `58693543`. The case needs a catch-up of over 4 s, which depends on the machine. So its set-up tries heavier loads until it has one.
+Found by a model, on real processes at `58693543`. The case is a dry run, which judges seedings with the same code. On real processes the catch-up took from 4.7 s to 70 s, by the machine's speed, and the control failed once the successor was truly late.
 
     audit/cases/run K2746
