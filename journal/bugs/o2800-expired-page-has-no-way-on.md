@@ -4,4 +4,6 @@ Open. **O2800: the headset page has no way on once its client has expired.** It 
 - **Cause.** `headset/src/page.ts` never joins afresh.
 - **Suggested fix.** Say what was missed, and offer to join afresh.
 
-Found by a model, which used the page in Chromium at `58693543`. No test shows it.
+Found by a model, which used the page in Chromium at `58693543`.
+
+    cd headset && node --test --test-name-pattern O2800 test/open-bugs.test.js

@@ -4,4 +4,6 @@ Open. **O2803: the headset page drops new inputs once 5,000 are waiting, while i
 - **Cause.** `Headset.send` in `headset/src/page.ts` returns in silence at `MOST_WAITING`, which is what `localStorage` has room for.
 - **Suggested fix.** Count the dropped inputs, and show the count.
 
-Found by a model, which used the page in Chromium at `58693543`. No test shows it.
+Found by a model, which used the page in Chromium at `58693543`.
+
+    cd headset && node --test --test-name-pattern O2803 test/open-bugs.test.js

@@ -4,4 +4,6 @@ Open. **O2805: the headset page does not carry on at a site's other station.** I
 - **Cause.** The page dials only the address that served it. Its position is in that origin's `localStorage`, which the other station's page cannot read.
 - **Suggested fix.** Give the page both stations' addresses. The library takes several.
 
-Found by a model, which used the page in Chromium at `58693543`. No test shows it.
+Found by a model, which used the page in Chromium at `58693543`.
+
+    cd headset && node --test --test-name-pattern O2805 test/open-bugs.test.js
