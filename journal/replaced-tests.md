@@ -213,7 +213,7 @@ The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill'
 | `replayed_calls_pass_the_memory_limit` (H2647) | Stricter. It restarts each host where it restarted one, and allows the limit where it allowed 1.5 times that |
 | `handover_drops_a_key_frame` (O2662) | Stricter. It demands that no frame is missed in 100 moves, where it made 30. It stops at the first miss |
 | `early_successor_is_called_late` (K2746) | The same scenario and demand, in a dry run, which uses the same `Seedings::finish` and `Seeding::judge`. It no longer covers the lab's own call of them |
-| `headset/test/fleet.test.js` | It expects the console to show protocol 7, at which new clusters now start |
+| `headset/test/fleet.test.js` | It expects the console to show that the build speaks versions 6 to 7 |
 | The README's list of bugs, in `audit/test_documents.py` | It replaces both tests of `docs/known-issues.md`. It now also covers bugs that are outside the fault model, and any whose case is expected to fail. Nothing checks which heading a bug is under |
 
 ## The place of a repeated save

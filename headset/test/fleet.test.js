@@ -33,7 +33,7 @@ test("the console shows a real cluster, and says when it cannot", { timeout: 240
   await shows(page, "#total-hosts", "0 of 4 dead");
   await shows(page, "#sessions tr:nth-child(2)", "<b>idle</b>");
 
-  await shows(page, "#total-version", /on 1 build.*6 on \S+ \(protocol 7\)/);
+  await shows(page, "#total-version", /on 1 build.*6 on \S+ \(protocol 6 to 7\)/);
   await page.fill("#search", "job");
   const { app } = JSON.parse(await cluster.run("session", "show", "job", "--json"));
   await shows(page, "#sessions tr:nth-child(2)", new RegExp(`^job.*${app.slice(0, 8)}`));
