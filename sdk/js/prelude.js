@@ -135,7 +135,7 @@
       body = JSON.stringify(json);
       if (!fields.some(([name]) => name.toLowerCase() === "content-type")) fields.push(["content-type", "application/json"]);
     }
-    const parts = [service, method ?? (body === undefined ? "GET" : "POST"), path, body ?? ""].map(bytes);
+    const parts = [service, method ?? (body === undefined || body === null ? "GET" : "POST"), path, body ?? ""].map(bytes);
     const wait = Math.ceil(Math.min(timeout ?? 0, LONGEST_DELAY_MS) * NANOSECONDS_PER_MS);
     const number = checked(granted(host.call, "services")(...parts, wait, ...fields.flat().map((it) => bytes(String(it)))));
     return new Promise((resolve) => calls.set(number, resolve));

@@ -3,7 +3,7 @@
 Trigger: the app says that there is no body with `null`, as it would to `fetch`.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, orders
+from harness import Cluster, apps, case, demand, orders
 
 MAIN = """
 const ask = (path, body = NOTHING) => statite.call("orders", path, { body });
@@ -22,7 +22,6 @@ def read_the_orders(nothing: str) -> None:
 
 
 @case("O2923", seconds=25, online=True)
-@expected_to_fail("POST")
 def with_null() -> None:
     read_the_orders("null")
 

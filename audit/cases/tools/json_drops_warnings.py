@@ -2,7 +2,7 @@
 
 import re
 
-from harness import Cluster, case, changes, demand, expected_to_fail, need, wait_for
+from harness import Cluster, case, changes, demand, need, wait_for
 from save_after_accepted_losses import cut_the_power, put_back_the_logs, save
 
 
@@ -26,13 +26,11 @@ def revoke_beside_a_strangers_change(*flags):
 
 
 @case("O2942", seconds=25)
-@expected_to_fail("nothing names")
 def of_a_restore():
     restore_beside_a_later_base("--json")
 
 
 @case("O2942")
-@expected_to_fail("nothing names")
 def of_a_revocation():
     revoke_beside_a_strangers_change("--json")
 

@@ -39,9 +39,11 @@ impl OperatorArgs {
         &self.cluster
     }
 
-    /// Prints a message before acting. With `--json` it prints nothing, and the result has the information.
+    /// Prints a message before acting. With `--json` it goes to standard error.
     pub fn say(&self, text: &str) {
-        if !self.json {
+        if self.json {
+            eprintln!("{text}");
+        } else {
             output::print(text);
         }
     }

@@ -101,7 +101,7 @@ impl World {
         Ok(SessionSpec {
             ancestors: Vec::from_iter(self.plan.is_restored().then_some(crate::restored::ORIGINAL)),
             kept_id: None,
-            first_version: statite_protocol::ProtocolVersion::SEVEN,
+            first_version: self.plan.first_version,
             name: format!("session-{number}"),
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
             bundle: [0; 32],

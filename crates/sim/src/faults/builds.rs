@@ -1,4 +1,4 @@
-//! Upgrades the cluster from build 7 to the tests' build 8 while the other faults strike.
+//! Upgrades the cluster to the next build while the other faults strike.
 //!
 //! Processes change builds both ways until the operator raises the version. That may leave some behind, as `--without-silent`
 //! does. No handshake shuts those out here, so sessions must keep what is new from them by their own rule.
@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use statite_protocol::next_version::{EIGHT, as_build};
+use statite_protocol::next_version::as_build;
 use statite_protocol::wire::{self, PeerMessage};
 use statite_protocol::{
     Crew, Digest, EntryKind, HostId, Input, Note, ProtocolVersion, Recording, SessionId, StationInput, Time,
@@ -21,8 +21,6 @@ use crate::station::STATIONS;
 use crate::trace::trace;
 use crate::world::World;
 use crate::{Intensity, Plan};
-
-const SEVEN: ProtocolVersion = ProtocolVersion::SEVEN;
 
 #[derive(Debug, Default)]
 pub struct Builds {
@@ -41,6 +39,15 @@ impl Plan {
         let plan = Self::draw(seed);
         Self { intensity: plan.intensity.max(Intensity::Storm), is_mixed: true, ..plan }
     }
+
+    /// The same from the last release to this build, and not from this one to the tests' next.
+    pub fn mixed_with_last_release(seed: u64) -> Self {
+        Self { first_version: ProtocolVersion::FIRST, ..Self::mixed(seed) }
+    }
+
+    pub(crate) fn next_version(&self) -> ProtocolVersion {
+        ProtocolVersion(self.first_version.0 + 1)
+    }
 }
 
 impl World {
@@ -49,16 +56,20 @@ impl World {
     }
 
     fn build_of(&self, host: HostId) -> ProtocolVersion {
-        self.faults.builds.hosts.get(&host).copied().unwrap_or(SEVEN)
+        self.faults.builds.hosts.get(&host).copied().unwrap_or(self.plan.first_version)
     }
 
     /// The build that this host starts with.
     pub(crate) fn draw_build(&mut self, host: HostId) -> ProtocolVersion {
         if !self.plan.is_mixed {
-            return SEVEN;
+            return self.plan.first_version;
         }
         let share = Rng::new(Digest(self.plan.seed).chain(b"builds").0).pick(&[30, 70, 90]);
-        let build = if self.is_raised() || self.rng.percent(share) { EIGHT } else { SEVEN };
+        let build = if self.is_raised() || self.rng.percent(share) {
+            self.plan.next_version()
+        } else {
+            self.plan.first_version
+        };
         match self.faults.builds.hosts.insert(host, build) {
             Some(before) if before < build => self.tally.count("hosts upgraded"),
             Some(before) if before > build => self.tally.count("hosts put back to the earlier build"),
@@ -81,7 +92,8 @@ impl World {
             return Ok(());
         }
         let (is_raised, hosts) = (self.is_raised(), Vec::from_iter(self.sky.hosts()));
-        let outdated = Vec::from_iter(hosts.iter().copied().filter(|&it| self.build_of(it) == SEVEN));
+        let outdated =
+            Vec::from_iter(hosts.iter().copied().filter(|&it| self.build_of(it) == self.plan.first_version));
         let restartable = if is_raised { &outdated } else { &hosts };
         if !restartable.is_empty() && self.rng.percent(15) {
             let host = self.rng.pick(restartable);
@@ -96,15 +108,20 @@ impl World {
         // A process that restarts has forgotten, as if its disk were old.
         for host in hosts.into_iter().filter(|it| !outdated.contains(it)) {
             if self.rng.percent(40) {
-                self.later(host, Duration::ZERO, HostEvent::Input(Input::ClusterVersion(EIGHT)));
+                self.later(
+                    host,
+                    Duration::ZERO,
+                    HostEvent::Input(Input::ClusterVersion(self.plan.next_version())),
+                );
             }
         }
         for station in 0..STATIONS {
             if self.rng.percent(25) {
                 self.faults.builds.has_station_heard[station] = true;
-                self.stations[station]
-                    .process
-                    .handle(Time::at(self.agenda.now()), StationInput::ClusterVersion(EIGHT));
+                self.stations[station].process.handle(
+                    Time::at(self.agenda.now()),
+                    StationInput::ClusterVersion(self.plan.next_version()),
+                );
             }
         }
         (0..self.sessions.len()).try_for_each(|number| self.check_version_holds(number, !outdated.is_empty()))
@@ -128,7 +145,7 @@ impl World {
         };
         let version = status.crew.version;
         let before = self.faults.builds.sessions.insert(id, (rollbacks, version));
-        match before.unwrap_or((rollbacks, SEVEN)) {
+        match before.unwrap_or((rollbacks, self.plan.first_version)) {
             (_, before) if before < version => {
                 self.tally.count("sessions raised");
                 self.tally.add("sessions raised beside outdated hosts", are_some_outdated.into());
@@ -143,8 +160,10 @@ impl World {
     }
 
     pub(crate) fn check_build_reads(&mut self, host: HostId, message: &PeerMessage) -> Checked {
-        if self.plan.is_mixed && self.build_of(host) == SEVEN {
-            let is_read = as_build(SEVEN, || wire::decode::<PeerMessage>(&wire::encode(message)).is_ok());
+        if self.plan.is_mixed && self.build_of(host) == self.plan.first_version {
+            let is_read = as_build(self.plan.first_version, || {
+                wire::decode::<PeerMessage>(&wire::encode(message)).is_ok()
+            });
             ensure!(is_read, Contract, "host {} is sent {message:?}, which its build cannot read", host.0);
         }
         Ok(())
@@ -164,12 +183,14 @@ impl World {
                 );
                 let is_new = recording.is_ok_and(|it| it.notes.iter().any(is_new));
                 self.tally.add("records of version 8", is_new.into());
-            } else if let Ok(crew @ Crew { version: EIGHT, .. }) = Crew::decode(&entry.data) {
+            } else if let Ok(crew) = Crew::decode(&entry.data)
+                && crew.version == self.plan.next_version()
+            {
                 let mut hosts = crew.electors().map(|it| it.host()).chain([host]);
                 ensure!(
-                    hosts.all(|it| self.build_of(it) == EIGHT),
+                    hosts.all(|it| self.build_of(it) == self.plan.next_version()),
                     Contract,
-                    "{at} is raised with a host of build 7"
+                    "{at} is raised with a host of the earlier build"
                 );
                 let have_heard = self.faults.builds.has_station_heard == [true; STATIONS];
                 ensure!(have_heard, Contract, "{at} is raised before both stations have heard");

@@ -114,11 +114,8 @@ impl World {
     /// run, if it has one.
     pub fn finish(mut self) -> Report {
         #[cfg(feature = "next-version")]
-        if self.plan.is_mixed
-            && statite_protocol::ProtocolVersion::newest() < statite_protocol::next_version::EIGHT
-        {
-            use statite_protocol::next_version::{EIGHT, as_build};
-            return as_build(EIGHT, || self.finish());
+        if self.plan.is_mixed && statite_protocol::ProtocolVersion::newest() < self.plan.next_version() {
+            return statite_protocol::next_version::as_build(self.plan.next_version(), || self.finish());
         }
         let violation = self.run_while(|world| !matches!(world.stage, Stage::Done)).err();
         if violation.is_some() {
