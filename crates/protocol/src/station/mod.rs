@@ -6,6 +6,7 @@
 
 mod api;
 mod catch_up;
+mod coverage;
 #[cfg(test)]
 mod facts_tests;
 mod held;
@@ -29,7 +30,7 @@ pub use self::held::{HeldCounts, HeldMessages};
 pub use self::init::{Initialization, StationReadiness};
 pub use self::list::StationList;
 pub use self::losses::SiteRecords;
-pub use self::record::StationRecord;
+pub use self::record::{FOUNDING_ENTRIES, StationRecord};
 use self::refill::Refill;
 use crate::wire::{
     FromStation, HostRequest, StartId, StationAnswer, StationReport, StationRequest, ToStation, Vouch,
@@ -140,6 +141,7 @@ pub struct Station<P> {
     discards_lost_records: bool,
     refill: Refill<P>,
     site: Site,
+    taken_over: coverage::TakenOver,
 }
 
 impl<P: Clone> Station<P> {
@@ -153,6 +155,7 @@ impl<P: Clone> Station<P> {
             records_lost_until: Time::ZERO,
             refill: Refill::new(&records),
             site: Site::default(),
+            taken_over: coverage::TakenOver::default(),
             records,
             changed: BTreeMap::new(),
             ticket: Ticket(1),
