@@ -1,4 +1,4 @@
-"""A cluster under load goes from one version of the protocol to the next and back, one process at a time, and is then raised for good.
+"""A cluster under load goes to the protocol's next version and back, one process at a time, and is then raised for good.
 
 Build 6 is the last release, which `.ci/run released` compiles, and build 7 is this one. Version 8 changes a message and a stored
 record, and only a binary that `cargo test` has built has it. That binary plays build 8 if `STATITE_TEST_BUILD` is 8.
@@ -57,7 +57,8 @@ class Upgrade:
 
         def is_whole() -> bool:
             status = self.status()
-            shown = [self.operate(self.new, "session", "show", name, "--json", "--cluster", self.cluster.file) for name in self.clients]
+            flags = ["--json", "--cluster", self.cluster.file]
+            shown = [self.operate(self.new, "session", "show", name, *flags) for name in self.clients]
             crews = [json.loads(each.stdout or "{}").get("holders", []) for each in shown]
             based = [[each for each in crew if each["role"] != "recovered" and each["base"] is not None] for crew in crews]
             return all(len(each) >= 3 for each in based) and [row["state"] for row in status.get("stations", [])] == ["up", "up"]
