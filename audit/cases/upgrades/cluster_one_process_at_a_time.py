@@ -1,4 +1,4 @@
-"""A cluster under load goes to the next version of the protocol and back, one process at a time, and is then raised for good.
+"""A cluster under load goes to the protocol's next version and back, one process at a time, and is then raised for good.
 
 Build 6 is the last release, which `.ci/run released` compiles, and build 7 is this one. Version 8 changes a message and a stored
 record, and only a binary that `cargo test` has built has it. That binary plays build 8 if `STATITE_TEST_BUILD` is 8.
@@ -57,7 +57,7 @@ class Upgrade:
 
         def is_whole() -> bool:
             status = self.status()
-            flags = "--json", "--cluster", self.cluster.file
+            flags = ["--json", "--cluster", self.cluster.file]
             shown = [self.operate(self.new, "session", "show", name, *flags) for name in self.clients]
             crews = [json.loads(each.stdout or "{}").get("holders", []) for each in shown]
             based = [[each for each in crew if each["role"] != "recovered" and each["base"] is not None] for crew in crews]
