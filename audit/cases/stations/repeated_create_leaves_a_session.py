@@ -6,7 +6,7 @@ Trigger: a power cut after the founders have stored the session, and before a st
 import signal
 from pathlib import Path
 
-from harness import Cluster, api, apps, case, demand, expected_to_fail, machine, need, wait, wait_for
+from harness import Cluster, api, apps, case, demand, machine, need, wait, wait_for
 
 NAME = "cut-short"
 
@@ -44,20 +44,18 @@ def demand_only(cluster: Cluster, session: str) -> None:
 
 
 @case("O2421", seconds=45)
-@expected_to_fail("the first attempt stays")
 def after_a_power_cut() -> None:
     cluster, app = cut_short()
     demand_only(cluster, cluster.create(NAME, app))
 
 
 @case("O2421", seconds=45)
-@expected_to_fail("the first attempt stays")
 def repeated_through_the_api() -> None:
     cluster, app = cut_short()
     first = cluster.show(NAME)["id"]
     api.offer(cluster, "echo", app)
     session = api.expect(api.Server(cluster).call("create_session", **api.request(NAME)), 201).id
     said = cluster.attempt("status").text
-    is_clear = f"{NAME} is " not in said and (first in said or len(cluster.sessions()) == 1)
+    is_clear = f"{NAME} is " not in said and (first in said or cluster.state(first) in (None, "closed"))
     demand(is_clear, f"status leads to the wrong session: {said}")
     demand_only(cluster, session)
