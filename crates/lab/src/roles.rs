@@ -30,6 +30,7 @@ impl Roles {
             confirmed: Term(0),
             loss_accepted: Term(0),
             earlier_loss_accepted: Term(0),
+            short_of_a_disk: Term(0),
             version: <_>::default(),
             stopped_at: Default::default(),
         });

@@ -9,6 +9,7 @@
 //! [`converted_closes`] has the closes that an earlier release may have let an operator give up.
 //! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
 //! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
+//! [`witnesses`] has the stations that must have kept running if a recovery has seen a bad disk.
 //! [`calls`] has the claims by which a service that ignores keys gets a call at most once.
 //! [`versions`] has the rule by which a session takes up a new version of the protocol.
 //! [`vouching`] has the outputs that wait at a station, and [`early_notes`] the marks that voters note before the commit.
@@ -29,6 +30,7 @@ pub mod objections;
 pub mod replicas;
 pub mod versions;
 pub mod vouching;
+pub mod witnesses;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;

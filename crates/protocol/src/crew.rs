@@ -78,6 +78,9 @@ pub struct Crew {
     /// Once this crew is committed, the session may use that version's messages and records. No later crew has a lower one.
     #[serde(default)]
     pub version: ProtocolVersion,
+    /// The latest recovery that had to do without a voter's disk, or that followed an unconfirmed one which had to.
+    #[serde(default, with = "wire::since7")]
+    pub short_of_a_disk: Term,
 }
 
 impl Crew {
@@ -95,6 +98,7 @@ impl Crew {
             loss_accepted: Term(0),
             stopped_at: SkyTime::ZERO,
             earlier_loss_accepted: Term(0),
+            short_of_a_disk: Term(0),
             version: ProtocolVersion::FIRST,
         }
     }

@@ -39,6 +39,7 @@ impl From<EarlierCrew> for Crew {
             loss_accepted: it.loss_accepted,
             stopped_at: it.stopped_at,
             earlier_loss_accepted: it.loss_accepted,
+            short_of_a_disk: Term(0),
             version: crate::ProtocolVersion::FIRST,
         }
     }

@@ -174,6 +174,7 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
         confirmed: reformed,
         loss_accepted: reformed,
         earlier_loss_accepted: reformed,
+        short_of_a_disk: Term(0),
         version: <_>::default(),
         stopped_at: Default::default(),
     };

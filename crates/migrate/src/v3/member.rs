@@ -111,6 +111,7 @@ impl From<Crew> for now::Crew {
             loss_accepted: now::Term(crew.loss_accepted),
             stopped_at: crew.stopped_at,
             earlier_loss_accepted: now::Term(crew.loss_accepted),
+            short_of_a_disk: now::Term(0),
             version: now::ProtocolVersion::FIRST,
         }
     }

@@ -18,7 +18,7 @@ use crate::census::Census;
 use crate::context::Context;
 use crate::member::ReplicaMetadata;
 use crate::wire::{HeldLog, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
-use crate::{Crew, Evidence, HostId, Index, MemberId, Position, Rank, SiteName, StoredLog, Term, Time};
+use crate::{Crew, Evidence, HostId, Index, MemberId, Position, ProtocolVersion, Rank, SiteName, StoredLog, Term, Time};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and probes are sent less often.
@@ -393,10 +393,12 @@ impl Recovery {
         let mut logs = BTreeMap::from([(me, self.judged(own, &self.own.0, self.member))]);
         let mut ranks = BTreeMap::from([(me, self.own.0.rank_at(own.end))]);
         let mut fresh = BTreeMap::new();
+        let mut last_short = self.crew.short_of_a_disk.max(self.own.0.short_of_a_disk);
         for host in self.crew.electors().map(MemberId::host).filter(|&host| host != me) {
             let (log, spare) = match self.answer(host)? {
                 Holding::Recovered { log, spare, stored, .. } => {
                     ranks.insert(host, stored.0.rank_at(log.end));
+                    last_short = last_short.max(stored.0.short_of_a_disk);
                     (Some(self.judged(*log, &stored.0, stored.1)), *spare)
                 }
                 Holding::Nothing { spare } => (None, *spare),
@@ -433,6 +435,11 @@ impl Recovery {
             .next()
             .map_or(Term(0), |_| Term::least_generation_at(ctx.host.sky_time));
         let term = latest_term.max(self.shut_out_by).max(first).jump(ctx.host.random());
+        let version = self.crew.version.max(self.own.0.version);
+        // An earlier attempt may have filled the disk that it found empty.
+        let is_short = last_short > self.crew.confirmed
+            || self.crew.electors().any(|voter| !is_whole(&logs, voter))
+            || logs.values().any(|log| log.is_damaged && log.end > end);
         let crew = Crew {
             since: Position { term, index: Index(end.index.0 + 1) },
             voters: rename(&self.crew.voters),
@@ -440,7 +447,8 @@ impl Recovery {
             learners: Vec::new(),
             reformed: term,
             stopped_at: self.stopped_at,
-            version: self.crew.version.max(self.own.0.version),
+            version,
+            short_of_a_disk: if is_short && version >= ProtocolVersion::SEVEN { term } else { Term(0) },
             gaps: self.crew_of_own_log(end).gaps_after_recovery(end, term),
             ..self.crew.clone()
         };

@@ -1,6 +1,6 @@
 //! A recovered log may have been read from old disks. The session does nothing with it until every station has granted
-//! the recovery, and the other hosts, the clients and the outside service have had time to object. If no station has a
-//! mark, or anyone has seen more than the log holds, it also needs an operator.
+//! the recovery, and the other hosts, the clients and the outside service have had time to object. If the stations'
+//! marks cannot vouch for it, or anyone has seen more than the log holds, it also needs an operator.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub(super) struct Confirmation {
     /// An operator has said that the crew's disks are current, or an earlier source has confirmed them, or the log
     /// shows that no turn can have followed it.
     needs_no_mark: bool,
+    /// The recovery did without a voter's disk, so one old disk among the others could hide a loss.
+    needs_witnesses: bool,
     crew_waits_until: Time,
     /// Until when others may object, and whether that time is up.
     objections_until: Option<Time>,
@@ -83,6 +85,7 @@ impl Confirmation {
             unread: Vec::new(),
             awaited_grants: Vec::new(),
             needs_no_mark: is_final || crew.is_confirmed(),
+            needs_witnesses: crew.short_of_a_disk > crew.confirmed,
             objections_until: None,
             has_waited: false,
             service_until: None,
@@ -148,8 +151,11 @@ impl Confirmation {
 
     pub fn read_marks(&mut self, stations: &Stations) {
         (self.marks, self.unread) = (stations.marks(self.rank), stations.unread());
+        if self.marks == Marks::Held && self.needs_witnesses && !stations.restarted().is_empty() {
+            self.marks = Marks::Unwitnessed(stations.restarted());
+        }
         self.keeps_lost_effects |= stations.is_shut_out;
-        self.may_lack_claims |= self.marks == Marks::Missing;
+        self.may_lack_claims |= matches!(self.marks, Marks::Missing | Marks::Unwitnessed(_));
         let records = stations.records().filter_map(|(_, record)| record);
         self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
         if self.highest_mark > Some(self.accepted_rank()) {
@@ -183,6 +189,7 @@ impl Confirmation {
             Marks::Unread(stations) => Some(State::AwaitsStations(stations.clone())),
             _ if self.marks_agree() => None,
             Marks::Ahead(stations) => Some(State::BehindStations(stations.clone())),
+            Marks::Unwitnessed(stations) => Some(State::Unwitnessed(stations.clone())),
             marks => Some(State::Unmarked { has_stations: *marks != Marks::Unlisted }),
         }
     }
@@ -191,7 +198,7 @@ impl Confirmation {
     fn marks_agree(&self) -> bool {
         match self.marks {
             Marks::Held => true,
-            Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
+            Marks::Missing | Marks::Unwitnessed(_) => self.needs_no_mark || self.waiver.is_some(),
             Marks::Ahead(_) => self.waiver.is_some(),
             Marks::Unlisted | Marks::Unread(_) => false,
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::station_pings::Pings;
 use crate::context::Context;
 use crate::wire::{HostRequest, PeerBody, StartId, StationReport, ToStation};
-use crate::{Action, HostId, Rank, Seq, StationId, StationRecord, Time};
+use crate::{Action, HostId, ProtocolVersion, Rank, Seq, StationId, StationRecord, Time};
 
 /// After this long without an answer, the next host in range is tried as a relay.
 const RELAY_AFTER: Duration = Duration::from_millis(50);
@@ -19,6 +19,10 @@ pub(super) struct StationLink {
     pub is_on_first_disk: bool,
     /// See [`StationReport::is_in_doubt`].
     pub is_in_doubt: bool,
+    /// See [`StationReport::is_witness`]. `None` if it is at a version that cannot say.
+    pub is_witness: Option<bool>,
+    /// When its present start was first heard of.
+    pub started_by: Time,
     /// The start in which an operator has said to carry on with its record all the same.
     pub vouched_in: Option<StartId>,
     /// The last [`HostRequest::Check`] that it has answered.
@@ -49,6 +53,10 @@ pub(super) struct StationLink {
     tried: (usize, Time),
 }
 
+fn is_witness(report: &StationReport) -> Option<bool> {
+    (report.version >= ProtocolVersion::SEVEN).then_some(report.is_witness)
+}
+
 impl StationLink {
     pub fn new(id: StationId) -> Self {
         Self {
@@ -58,6 +66,8 @@ impl StationLink {
             refuses_refills: false,
             is_on_first_disk: false,
             is_in_doubt: false,
+            is_witness: None,
+            started_by: Time::ZERO,
             vouched_in: None,
             check: None,
             highest_mark: None,
@@ -110,9 +120,11 @@ impl StationLink {
     }
 
     pub fn on_answer(&mut self, now: Time, report: StationReport, relay: Option<HostId>) {
+        self.is_witness = is_witness(&report);
         let StationReport { record, start, refuses_refills, check, is_on_first_disk, is_in_doubt, .. } =
             report;
-        if start != self.start {
+        if start != self.start || self.record.is_none() {
+            self.started_by = now;
             self.needs_refill_since = None;
             self.is_late &= self.record.is_none();
         }
@@ -132,6 +144,7 @@ impl StationLink {
         } = report;
         (start, refuses_refills, check, is_on_first_disk, is_in_doubt)
             == (self.start, self.refuses_refills, None, self.is_on_first_disk, self.is_in_doubt)
+            && is_witness(report) == self.is_witness
             && self.record.as_ref().is_some_and(|earlier| record.has_only_risen_from(earlier))
     }
 

@@ -136,6 +136,8 @@ pub struct Station<P> {
     vouched: BTreeMap<(SessionId, u32), Rank>,
     /// The sessions that are no longer [in doubt](StationReport::is_in_doubt).
     checked: BTreeSet<SessionId>,
+    /// The sessions for which it is a [witness](StationReport::is_witness). That is never stored or copied.
+    witnessed: BTreeSet<SessionId>,
     /// See [`StationRequest::DiscardLostRecords`].
     discards_lost_records: bool,
     refill: Refill<P>,
@@ -164,6 +166,7 @@ impl<P: Clone> Station<P> {
             vouched_generations: BTreeMap::new(),
             vouched: BTreeMap::new(),
             checked: BTreeSet::new(),
+            witnessed: BTreeSet::new(),
             discards_lost_records: false,
         }
     }
@@ -244,7 +247,11 @@ impl<P: Clone> Station<P> {
             }
             let known =
                 if let HostRequest::Note { known, .. } = &request { Some(known.clone()) } else { None };
+            let refilled_to = if let HostRequest::Refill(it) = &request { Some(it.rank) } else { None };
             self.update(session, |record| record.apply(session, request));
+            if refilled_to.zip(self.records.get(&session)).is_some_and(|(rank, it)| it.has_noted(rank)) {
+                self.witnessed.insert(session);
+            }
             known.into_iter().for_each(|known| self.vouch_when_synced(session, &known));
             self.refill.hear_of(now, session);
         } else {
@@ -315,6 +322,7 @@ impl<P: Clone> Station<P> {
             is_on_first_disk: self.initialization == Initialization::FirstDisk,
             is_in_doubt: self.is_in_doubt(&session),
             version: self.cluster_version,
+            is_witness: self.cluster_version >= crate::ProtocolVersion::SEVEN && self.witnessed.contains(&session),
         });
         let message = FromStation::Record { session, report };
         self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));

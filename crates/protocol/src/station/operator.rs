@@ -15,6 +15,10 @@ impl<P: Clone> Station<P> {
                 let name = facts.label.as_ref().map(|it| it.name.clone()).unwrap_or_default();
                 if !self.records.contains_key(&session) {
                     self.site.begin(session);
+                    // A station that has lost records cannot tell the first announcement from a repeat.
+                    if !self.may_lack_sessions(now) {
+                        self.witnessed.insert(session);
+                    }
                 }
                 if self.records.get(&session).is_none_or(|it| it.mark.is_none()) {
                     self.checked.insert(session);

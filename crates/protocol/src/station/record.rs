@@ -44,7 +44,11 @@ impl StationRecord {
 
     /// Whether this station's note counts for a crew that has got this far.
     pub fn covers(&self, rank: Rank) -> bool {
-        self.is_relied_on && self.generation == rank.generation && self.mark >= Some(rank)
+        self.is_relied_on && self.has_noted(rank)
+    }
+
+    pub(super) fn has_noted(&self, rank: Rank) -> bool {
+        self.generation == rank.generation && self.mark >= Some(rank)
     }
 
     /// Whether it has all that this station has ever answered for, unless its disk is old. It has been kept since the

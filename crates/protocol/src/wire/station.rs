@@ -48,7 +48,8 @@ pub enum HostRequest {
     Mark(Rank),
 }
 
-/// A note from a source that has its lease, and has seen that the record needs it. So it covers all that was shown before.
+/// A note from a source that has seen that the record needs it, and has since had a majority's echo. So it covers all that was
+/// shown before.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Refill {
     /// That of the station when the source saw this. After a later one, more may have been shown and lost.
@@ -114,6 +115,9 @@ pub struct StationReport {
     pub is_in_doubt: bool,
     /// The cluster's, as far as the station has heard.
     pub version: crate::ProtocolVersion,
+    /// It has run since the session was announced, or since it accepted a refill. So its record cannot be an old one.
+    #[serde(default, with = "super::since7")]
+    pub is_witness: bool,
 }
 
 /// What a station asks and tells each host in its reach, once a second.

@@ -43,7 +43,7 @@ pub struct Args {
     wait: Duration,
     // It reopens sessions that no station can vouch for. There is no gain to measure. It is off because only the operator
     // knows whether disks were put back. Give it after an upgrade from a build without stations. See journal/stations.md.
-    /// Also reopen the sessions whose record some station lacks. This is your word that no host has been put back on
+    /// Also reopen the sessions that their stations cannot vouch for. This is your word that no host has been put back on
     /// an older disk, and that none of those sessions was closed by force or restored while its hosts were out of reach.
     /// Otherwise acknowledged inputs may be lost, or two copies may run
     #[arg(long)]

@@ -60,6 +60,11 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
              revoked. If no host's disk was put back, and it was not closed by force or restored while its hosts were out of \
              reach, run `statite cluster add-stations --disks-are-current`".into()
         }
+        Some(State::Unwitnessed(stations)) => format!(
+            "an operator, because it was recovered without one of its hosts' disks, and {} restarted, so nothing shows that the \
+             other disks are current. If no disk was put back, run `statite cluster add-stations --disks-are-current`",
+            named(stations)
+        ),
         Some(State::Unmarked { has_stations: false }) => {
             format!("an operator, because {} has no station. Run `statite cluster add-stations`", session.status().site)
         }
@@ -178,7 +183,7 @@ pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
         State::BehindStations(_) => {
             "start its hosts on their newest disks; `session resume` says what carrying on without those would risk"
         }
-        State::Unmarked { .. } => {
+        State::Unmarked { .. } | State::Unwitnessed(_) => {
             "if no disk was put back, run `cluster add-stations --disks-are-current`; `session resume` says what carrying on would risk"
         }
         State::AwaitsHosts { .. } => {

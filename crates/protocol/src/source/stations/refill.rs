@@ -1,10 +1,11 @@
-//! How a source makes up for a station that has lost its record, is new or has been revoked.
+//! How a source makes up for a station that has restarted, has lost its record, is new or has been revoked.
 
 use std::collections::BTreeSet;
 
 use super::{StationLink, Stations};
+use crate::member::Consensus;
 use crate::wire::Refill;
-use crate::{Facts, SiteRecords, StationRecord};
+use crate::{Facts, SiteRecords, StationId, StationRecord, Time};
 
 impl Stations {
     pub(super) fn has_lost_a_record(&self) -> bool {
@@ -49,17 +50,33 @@ impl Stations {
         self.links.keys().copied().filter(is_listed).collect()
     }
 
-    /// `None` unless the station's record has yet to make up for a revoked station, or needs a refill and can have one.
+    /// The stations whose marks count, and may be from old disks.
+    pub fn restarted(&self) -> Vec<StationId> {
+        let links = self.links.values().filter(|it| self.is_whole(it.id.number) && it.is_witness != Some(true));
+        links.map(|it| it.id).collect()
+    }
+
+    pub(super) fn is_owed_refill(&self, link: &StationLink) -> bool {
+        let lacks_revoked = |record: &StationRecord| self.revoked.iter().any(|&it| !record.makes_up_for(it));
+        link.needs_refill_since.is_some()
+            || link.is_witness == Some(false)
+            || link.record.as_ref().is_some_and(lacks_revoked)
+    }
+
+    /// Whether no later source can have shown or offered anything before the need arose. A lease does not show that, since
+    /// a host can be paused with its clock.
+    pub(super) fn may_refill(&self, link: &StationLink, now: Time, consensus: &Consensus) -> bool {
+        let since = link.needs_refill_since.unwrap_or(link.started_by).max(self.revoked_at);
+        consensus.has_lease(now) && consensus.is_echoed_after(since)
+    }
+
+    /// `None` unless the station is owed a refill, and can have one.
     pub(super) fn refill_for(&self, link: &StationLink) -> Option<Refill> {
         let (rank, record) = (self.committed?, link.record.as_ref()?);
         let revoked: BTreeSet<_> =
             self.revoked.iter().copied().filter(|&it| !record.makes_up_for(it)).collect();
-        let is_due = if link.needs_refill_since.is_some() {
-            self.knows_facts_lost_by(link)
-        } else {
-            !revoked.is_empty()
-        };
-        if !is_due || Some(rank) < self.offered {
+        let lacks_facts = link.needs_refill_since.is_some() && !self.knows_facts_lost_by(link);
+        if !self.is_owed_refill(link) || lacks_facts || Some(rank) < self.offered {
             return None;
         }
         let mut facts = Facts { last_rejected: Some(self.last_rejected?), ..Facts::default() };
