@@ -64,3 +64,4 @@ mod unseen_rollbacks;
 mod upgrades;
 mod versions;
 mod vouching;
+mod witnesses;
