@@ -96,6 +96,18 @@ class Deployment:
         done = subprocess.run(words, capture_output=True, text=True)
         return done.returncode, json.loads(done.stdout or "{}") | {"errors": done.stderr[-400:]}
 
+    def await_request_for_word(self, seconds: float) -> str:
+        """What `status` says once a session asks for the word that disks are current. Empty if all serve first, or none asks."""
+        give_up = time.time() + seconds
+        while time.time() < give_up:
+            sessions = self.ask("status")[1].get("sessions", [])
+            if asking := [told for each in sessions if "--disks-are-current" in (told := each.get("waits_for") or "")]:
+                return "\n".join(asking)
+            if sessions and all(each["state"] == "serving" for each in sessions):
+                break
+            time.sleep(0.1)
+        return ""
+
     def wrong_clock(self, seconds):
         """The environment in which a program's wall clock is out by so much."""
         library = self.directory / "wrong_clock.so"

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Promise 17: one session goes through power cut after power cut, with no operator.
 
+A cut that both destroys a disk and restarts a station must instead ask for the operator's word, which then reopens the session.
+
 It takes audit.py's arguments, with `--plan power`. Each host and station has a volume of volumes.py, so run it as root and
 under `unshare --mount`, which unmounts them at the end.
 """
@@ -92,6 +94,8 @@ class PowerCuts(Disasters):
         self.cuts.append(cut)
         for machine in {*struck} - {*dead}:
             self.machines[machine].start()
+        if emptied and set(struck) & set(stations):
+            self.give_word(cut)
         is_served = self.time_reopening(first, cut)
         for host in dead:
             self.hosts[host].start()
@@ -133,6 +137,14 @@ class PowerCuts(Disasters):
                 dead.remove(self.draw.choice(overhead))
         return dead
 
+    def give_word(self, cut: dict[str, Any]) -> None:
+        """The time that the command takes is not counted. A disk that had just left the crew is not missed."""
+        if told := self.ground.deployment.await_request_for_word(GIVE_UP_S):
+            self.scene.expect("reopens", "without one of its hosts' disks" in told, f"after {cut} it waits for {told}")
+            began = time.time()
+            self.ground.deployment.operate("cluster", "add-stations", "--disks-are-current")
+            cut["word_s"] = time.time() - began
+
     def time_reopening(self, first: Actor, cut: dict[str, Any]) -> bool:
         """The time runs from when the processes are started, which is before they are up."""
         self.bring_back(first)
@@ -142,7 +154,7 @@ class PowerCuts(Disasters):
             return bool(first.acknowledged >= number and (first.receipt or 0) >= number)
 
         self.scene.wait(lambda: is_served() or first.ending, GIVE_UP_S)
-        cut["reopened_s"] = round(time.time() - cut["at"], 2)
+        cut["reopened_s"] = round(time.time() - cut["at"] - cut.get("word_s", 0), 2)
         self.ground.faults.add("healed")
         self.scene.expect("reopens", is_served(), f"not served after {cut}: {is_served() or self.show()}")
         if cut["reopened_s"] > REOPENS_WITHIN_S:

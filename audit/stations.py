@@ -94,6 +94,9 @@ class StationFaults(Faults):
             self.ground.faults.add("healed")
             fault()
             self.lasting(0, 0.3, 2)
+        # A recovery asks for this if the station has lost its record, or has restarted while a host lost its disk.
+        if self.ground.deployment.await_request_for_word(10):
+            self.ground.deployment.operate("cluster", "add-stations", "--disks-are-current")
 
     def one_then_the_other(self, disk: str) -> None:
         """The second goes just as the first comes back, with a bad disk."""
