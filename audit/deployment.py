@@ -8,6 +8,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import time
 import tomllib
 from datetime import datetime
 from pathlib import Path
