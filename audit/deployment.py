@@ -101,10 +101,10 @@ class Deployment:
         """What `status` says once a session asks for the word that disks are current. Empty if all serve first, or none asks."""
         give_up = time.time() + seconds
         while time.time() < give_up:
-            sessions = self.ask("status")[1].get("sessions", [])
+            sessions = (status := self.ask("status")[1]).get("not_serving", [])
             if asking := [told for each in sessions if "--disks-are-current" in (told := each.get("waits_for") or "")]:
                 return "\n".join(asking)
-            if sessions and all(each["state"] == "serving" for each in sessions):
+            if status.get("open_sessions") and not sessions:
                 break
             time.sleep(0.1)
         return ""

@@ -319,7 +319,10 @@ impl SessionSurvey {
         let mut sources = self.holders.iter().filter(|(_, held)| leads(held));
         self.source().is_some()
             && sources.all(|(_, held)| {
-                matches!(held.state, Some(State::Unmarked { .. } | State::Unwitnessed(_) | State::BehindStations(_)))
+                matches!(
+                    held.state,
+                    Some(State::Unmarked { .. } | State::Unwitnessed(_) | State::BehindStations(_))
+                )
             })
     }
 

@@ -190,7 +190,9 @@ impl World {
                 require(is_serving && station.mark.turns & !log.turns == 0)?;
                 station.generation = station.generation.max(log.generation);
             }
-            Step::Refill(station) => require(is_serving).map(|()| self.refill(flaw, station, self.source.log))?,
+            Step::Refill(station) => {
+                require(is_serving).map(|()| self.refill(flaw, station, self.source.log))?
+            }
             Step::RestartStation(station) => {
                 spend(&mut self.left.station_restarts)?;
                 self.stations[station].is_witness = false;
@@ -274,8 +276,12 @@ impl Model for WitnessesModel {
         vec![World { left: self.bounds, stations, ..World::default() }]
     }
 
-    fn actions(&self, _: &World, steps: &mut Vec<Step>) {
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         use Step::*;
+        // A loss takes another recovery.
+        if world.phase == Phase::Serving && world.left.power_cuts == 0 {
+            return;
+        }
         steps.extend([CutPower, BackUpHost, PutBackHost, Reform, Grant, PauseSource]);
         for without in [None, Some(0), Some(1), Some(2)] {
             steps.extend([Commit { without }, Confirm { without }]);
@@ -300,7 +306,8 @@ impl Model for WitnessesModel {
             }),
             Property::<Self>::always(NO_NEEDLESS_WAIT, |model, world| {
                 let (left, all) = (world.left, model.bounds);
-                let has_bad_disk = (left.empty_hosts, left.damaged_hosts) != (all.empty_hosts, all.damaged_hosts);
+                let has_bad_disk =
+                    (left.empty_hosts, left.damaged_hosts) != (all.empty_hosts, all.damaged_hosts);
                 let has_restarted =
                     (left.station_restarts, left.old_stations) != (all.station_restarts, all.old_stations);
                 !world.lacks_witnesses(model.flaw) || (has_bad_disk && has_restarted)

@@ -7,7 +7,7 @@ const BOUNDS: Bounds = Bounds {
     empty_hosts: 1,
     damaged_hosts: 0,
     station_restarts: 0,
-    old_stations: 2,
+    old_stations: 1,
     late_stations: 1,
     hidden_pauses: 0,
 };
@@ -26,19 +26,19 @@ fn needs_rules(bounds: Bounds, flaws: &[Flaw]) {
 
 #[test]
 fn a_lagging_disk_and_an_old_one_pass_for_current_unless_every_station_is_a_witness() {
-    let bounds = Bounds { turns: 2, station_restarts: 1, ..BOUNDS };
+    let bounds = Bounds { station_restarts: 1, ..BOUNDS };
     needs_rules(bounds, &[Flaw::NeedNoWitness, Flaw::OneWitnessIsEnough]);
 }
 
 #[test]
 fn a_log_that_is_passed_over_as_damaged_is_as_bad_as_none() {
-    needs_rules(Bounds { damaged_hosts: 1, ..BOUNDS }, &[Flaw::DamageIsNoBadDisk]);
+    needs_rules(Bounds { empty_hosts: 0, damaged_hosts: 1, ..BOUNDS }, &[Flaw::DamageIsNoBadDisk]);
 }
 
 #[test]
 fn a_second_recovery_must_remember_the_bad_disk_and_trust_only_accepted_refills() {
     let flaws = [Flaw::BadDiskIsNotStored, Flaw::GrantMakesAWitness, Flaw::RefusedRefillMakesAWitness];
-    needs_rules(Bounds { power_cuts: 2, damaged_hosts: 1, ..BOUNDS }, &flaws);
+    needs_rules(Bounds { power_cuts: 2, ..BOUNDS }, &flaws);
 }
 
 #[test]

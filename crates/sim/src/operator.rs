@@ -221,7 +221,8 @@ impl World {
     fn say_that_disks_are_current(&mut self, number: usize, source: HostId) -> Checked {
         let session = &self.sessions[number];
         ensure!(
-            self.faults.has_restarted_a_station && (self.faults.has_harmed_a_disk || session.oracle.requests.forced),
+            self.faults.has_restarted_a_station
+                && (self.faults.has_harmed_a_disk || session.oracle.requests.forced),
             OrdinaryFaultsNeedNobody,
             "session {number} waits for an operator, though no disk was harmed or no station has restarted"
         );

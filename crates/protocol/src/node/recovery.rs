@@ -18,7 +18,9 @@ use crate::census::Census;
 use crate::context::Context;
 use crate::member::ReplicaMetadata;
 use crate::wire::{HeldLog, Holding, PeerBody, ProbeReply, RecoveryProbe, Tombstone};
-use crate::{Crew, Evidence, HostId, Index, MemberId, Position, ProtocolVersion, Rank, SiteName, StoredLog, Term, Time};
+use crate::{
+    Crew, Evidence, HostId, Index, MemberId, Position, ProtocolVersion, Rank, SiteName, StoredLog, Term, Time,
+};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long the session is probably far away, and probes are sent less often.

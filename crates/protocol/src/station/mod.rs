@@ -322,7 +322,8 @@ impl<P: Clone> Station<P> {
             is_on_first_disk: self.initialization == Initialization::FirstDisk,
             is_in_doubt: self.is_in_doubt(&session),
             version: self.cluster_version,
-            is_witness: self.cluster_version >= crate::ProtocolVersion::SEVEN && self.witnessed.contains(&session),
+            is_witness: self.cluster_version >= crate::ProtocolVersion::SEVEN
+                && self.witnessed.contains(&session),
         });
         let message = FromStation::Record { session, report };
         self.answers.push((self.awaited.get(&session).copied(), StationAction::Send { to, message }));

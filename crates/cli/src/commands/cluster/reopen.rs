@@ -40,7 +40,10 @@ pub fn reopen(operator: &mut Operator, wait: Duration, so_far: &mut Reopening) -
         unsettled.retain(|&site| {
             left.iter().all(|it| it.status().site != site) && awaits_stations(operator, site, &running)
         });
-        for session in left.iter().filter(|it| matches!(it.state(), Some(State::Unmarked { .. } | State::Unwitnessed(_)))) {
+        for session in left
+            .iter()
+            .filter(|it| matches!(it.state(), Some(State::Unmarked { .. } | State::Unwitnessed(_))))
+        {
             match operator.ensure_source_lists_stations(session) {
                 Err(error @ OperatorError::UnlistedStation { .. }) => return Some(Err(error)),
                 Err(_) => continue,

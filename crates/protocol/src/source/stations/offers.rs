@@ -8,7 +8,8 @@ impl Stations {
     /// What voters may be told that they can note.
     pub fn offer(&mut self, consensus: &Consensus) -> Option<Rank> {
         // An early note may be lost with its station's disk, so a refill waits for the commit of the last offer.
-        let offer = consensus.early_offer().filter(|_| !self.links.values().any(|it| self.is_owed_refill(it)));
+        let offer =
+            consensus.early_offer().filter(|_| !self.links.values().any(|it| self.is_owed_refill(it)));
         self.offered = self.offered.max(offer);
         offer
     }

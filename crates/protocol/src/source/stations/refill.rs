@@ -52,7 +52,8 @@ impl Stations {
 
     /// The stations whose marks count, and may be from old disks.
     pub fn restarted(&self) -> Vec<StationId> {
-        let links = self.links.values().filter(|it| self.is_whole(it.id.number) && it.is_witness != Some(true));
+        let links =
+            self.links.values().filter(|it| self.is_whole(it.id.number) && it.is_witness != Some(true));
         links.map(|it| it.id).collect()
     }
 
