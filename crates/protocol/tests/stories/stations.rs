@@ -201,17 +201,21 @@ fn a_station_that_restarts_with_an_empty_disk_is_refilled_even_by_an_idle_sessio
 
 #[test]
 fn a_power_cut_of_everything_needs_no_client_bystander_or_service() {
-    for emptied in [None, Some(0), Some(1)] {
+    for (loses_a_disk, emptied) in [(false, None), (true, None), (true, Some(0)), (true, Some(1))] {
         let mut stage = Stage::serving();
         serve_and_leave(&mut stage);
         stage.sink_away = true;
         (3..6).for_each(|host| stage.kill(host));
         stage.cut_power();
-        stage.restart_with(2, Disk::default());
+        if loses_a_disk {
+            stage.restart_with(2, Disk::default());
+        }
         stage.restart_stations_with(stage.station_disks());
         emptied.into_iter().for_each(|station| stage.restart_station_with(station, Default::default()));
         if emptied.is_some() {
             give_word_that_disks_are_current(&mut stage);
+        } else if loses_a_disk {
+            crate::witnesses::give_word_without_a_witness(&mut stage);
         }
         expect_reopening(&mut stage);
         stage.client_away = false;
