@@ -205,3 +205,15 @@ It now also accepts that host's own notice that it left for being too slow. Its 
 
 `lost_donor_spoils_a_sound_base:during_a_delta_sync` killed the donor 2.5 s after the sync began, and failed its set-up in CI when a sync took 1.9 s. The length depends on how far replay has got first. Hurried replay was suspected, but it begins after a second, and that sync began at 0.8.
 The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill's time and the demand are the same, and a second reader found it as strict. It was not run against a build without T905's fix.
+
+## A power cut that costs a disk and restarts a station
+
+Since [R1560's fix](witnessed-recoveries.md) such a recovery waits. Each of these now demands that wait and its reason, gives the operator's word, and then makes its old demand.
+
+- The stories `a_power_cut_of_everything_needs_no_client_bystander_or_service`, `a_log_that_a_recovery_passes_over_is_kept_until_every_station_has_granted_that` and `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it`. The first has gained a run that harms no disk and has no operator.
+- The case `power_cuts_need_nobody:of_any_hosts_and_stations`, with the same seed. It gives the session 5 s to ask, and 5 s from the word.
+- The cases of `voter_returns_with_more`, whose set-up is R1560's history. The word is now what lets the old log serve.
+- `audit/power_cuts.py` and the audit's plan `stations-and-hosts` give the word if it is asked for.
+- The simulator's operator gives it, within the same 5 s. A run fails if it is asked for although no disk was harmed or no station has restarted.
+
+The simulator's oracle also takes the jump of an accepted loss off a transient output's number before it looks that output up.

@@ -1,6 +1,7 @@
 """Once a voter's real disk is back, a crew that was recovered from old disks must stop serving without what that holds.
 
-Two hosts and the stations get old disks and the third host an empty one, so nobody objects to the recovered log.
+Two hosts and the stations get old disks and the third host an empty one, so nobody objects to the recovered log. An operator
+wrongly says that the disks are current.
 The third is then given its real disk, which has inputs that were acknowledged to another client, or the session's close.
 """
 
@@ -38,6 +39,7 @@ def check(is_closed=False, is_deleted=False, serves_meanwhile=True):
         cluster.stations.forget()
     cluster.start(*cluster.hosts)
     if serves_meanwhile:
+        cluster.stations.vouch_without_a_disk(session)
         early.come_back()
         early.must_be_served()
         cluster.wait_until_whole(session)

@@ -29,6 +29,8 @@ pub struct Facts {
     pub is_saved: bool,
     /// No effect after this one has been rejected and then followed by a call. `None` until a confirmed source has said.
     pub last_rejected: Option<Seq>,
+    #[serde(default, with = "crate::wire::since7")]
+    pub lasting: crate::Lasting,
 }
 
 /// Stands for one request to create a session, however often that is repeated.
@@ -97,6 +99,7 @@ impl Facts {
         self.logged_epoch = self.logged_epoch.max(other.logged_epoch);
         self.is_saved |= other.is_saved;
         self.last_rejected = self.last_rejected.max(other.last_rejected);
+        self.lasting.merge(other.lasting);
     }
 
     /// A station that has forgotten may have had a later rejection than the others, and must go on showing that. But a

@@ -67,12 +67,14 @@ pub(super) fn newest_end(operator: &mut Operator, session: &mut SessionSurvey) -
 fn committed_end(operator: &mut Operator, session: &mut SessionSurvey) -> Option<End> {
     let mut asked: Option<SessionStatus> = None;
     let look = |operator: &mut Operator| {
-        // After a handover, only the new source knows what is committed. A source without its lease may have been
+        // After a handover, only the new source knows what is committed. A source that no majority echoes may have been
         // deposed, and its successor may have acknowledged more.
         let status = session.status();
         asked.take_if(|asked| asked.term != status.term);
         asked = asked.take().or_else(|| status.has_lease.then(|| status.clone()));
-        let reached = asked.clone().filter(|asked| status.committed >= asked.log_end.index);
+        let reached = asked.clone().filter(|asked| {
+            status.committed >= asked.log_end.index && (status.has_led_since(asked) || asked.is_closed())
+        });
         let found = session.source().zip(reached);
         if found.is_none() {
             *session = operator.resurvey(session)?;

@@ -13,6 +13,9 @@ use crate::{CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Positio
 pub struct Calls {
     last: Seq,
     open: BTreeMap<Seq, OpenCall>,
+    /// A history that has been lost may have sent calls up to this number, so none of those is sent again.
+    #[serde(default, with = "crate::wire::since7")]
+    pub(crate) last_lost: Seq,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -52,7 +52,7 @@ impl PastRejections {
         Self { kept: BTreeMap::new(), forgotten: last }
     }
 
-    pub(super) fn last(&self) -> Seq {
+    pub fn last(&self) -> Seq {
         self.kept.last_key_value().map_or(self.forgotten, |(&effect, _)| effect)
     }
 

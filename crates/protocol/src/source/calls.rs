@@ -54,7 +54,7 @@ pub(super) struct Calling<'a, N> {
     pub term: Term,
     pub bundle: BundleHash,
     pub committed: &'a Ledger,
-    /// Whether the stations have noted this entry. If not, they are asked to.
+    /// Whether the stations have noted this call, and the entry that claims it. If not, they are asked to.
     pub is_noted: N,
 }
 
@@ -72,7 +72,7 @@ impl CallQueues {
     pub fn poll(
         &mut self,
         ctx: &mut Context,
-        mut calling: Calling<impl FnMut(Position) -> bool>,
+        mut calling: Calling<impl FnMut(Seq, Position) -> bool>,
         notes: &mut Vec<Note>,
     ) {
         let ledger = calling.committed;
@@ -85,6 +85,10 @@ impl CallQueues {
                 Some((_, at)) if at.term == calling.term => pending.send(ctx, &mut calling, call, open, at),
                 _ if pending.is_claimed => None,
                 Some((claim, at)) => pending.take_over(ctx, calling.term, open, claim, at.term, notes),
+                None if call <= ledger.calls.last_lost => Some(CallOutcome::Unknown(
+                    "a call with its number may have been sent before the session went back to older disks"
+                        .into(),
+                )),
                 None if ctx.is_due(pending.deadline) => {
                     Some(CallOutcome::NotSent("its deadline passed while it waited in the queue".into()))
                 }
@@ -143,7 +147,7 @@ impl Pending {
     fn send(
         &self,
         ctx: &mut Context,
-        calling: &mut Calling<impl FnMut(Position) -> bool>,
+        calling: &mut Calling<impl FnMut(Seq, Position) -> bool>,
         number: Seq,
         open: &OpenCall,
         at: Position,
@@ -155,7 +159,7 @@ impl Pending {
         if let Some(outcome) = sender.outcome() {
             return Some(outcome.clone());
         }
-        if ctx.is_due(due_at) && (calling.is_noted)(at) {
+        if ctx.is_due(due_at) && (calling.is_noted)(number, at) {
             let id = ctx.host.next_request();
             ctx.senders().get_mut(number, at.term)?.on_request(now, id, open.call.body.len());
             let key = format!("{session}/call-{number}/{}", open.digest);

@@ -12,8 +12,8 @@ use crate::context::Context;
 use crate::member::{LocalClient, LocalClients, SealKey};
 use crate::wire::{Hello, Resume, State};
 use crate::{
-    ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Position, Rank, Seq, ServicePosition,
-    StationId, Term, Time,
+    ClientId, Clients, Crew, Dispute, HostId, Lasting, Ledger, Note, Objection, Position, ProtocolVersion,
+    Rank, Seq, ServicePosition, StationId, Term, Time,
 };
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
@@ -32,7 +32,7 @@ pub(super) struct Confirmation {
     unread: Vec<StationId>,
     awaited_grants: Vec<StationId>,
     /// An operator has said that the crew's disks are current, or an earlier source has confirmed them, or the log
-    /// shows that no turn can have followed it.
+    /// shows that no turn, effect or call can have followed it.
     needs_no_mark: bool,
     /// The recovery did without a voter's disk, so one old disk among the others could hide a loss.
     needs_witnesses: bool,
@@ -64,6 +64,10 @@ pub(super) struct Confirmation {
     has_open_calls: bool,
     /// The stations could not show that the log has every claim to a call, or an operator has accepted that it may not.
     may_lack_claims: bool,
+    /// An earlier source has logged that an operator accepts a loss.
+    was_waived: bool,
+    /// What the log and the stations know, as of the last look. `None` if the session's version cannot log that.
+    lasting: Option<Lasting>,
     /// Nothing more is waited for, as of the last look.
     is_concluded: bool,
 }
@@ -77,6 +81,7 @@ impl Confirmation {
 
     pub fn new(newest: &Ledger, crew: &Crew, dispute: Dispute, crew_waits_until: Time) -> Self {
         let is_final = newest.is_final;
+        let may_send_more = newest.effects_to_call().next().is_some() || newest.owes_calls();
         Self {
             reformed: crew.reformed,
             rank: crew.rank(),
@@ -84,7 +89,7 @@ impl Confirmation {
             marks: Marks::default(),
             unread: Vec::new(),
             awaited_grants: Vec::new(),
-            needs_no_mark: is_final || crew.is_confirmed(),
+            needs_no_mark: (is_final && !may_send_more) || crew.is_confirmed(),
             needs_witnesses: crew.short_of_a_disk > crew.confirmed,
             objections_until: None,
             has_waited: false,
@@ -102,6 +107,9 @@ impl Confirmation {
             rivals: Rivals { is_early: true, ..Rivals::default() },
             has_open_calls: newest.calls.summary().count > 0,
             may_lack_claims: crew.loss_accepted >= crew.reformed,
+            was_waived: crew.loss_accepted >= crew.reformed,
+            lasting: (crew.version >= ProtocolVersion::SEVEN)
+                .then(|| Lasting { track_jumps: newest.clients.track_jumps, ..Lasting::default() }),
             is_concluded: false,
         }
     }
@@ -155,6 +163,7 @@ impl Confirmation {
             self.marks = Marks::Unwitnessed(stations.restarted());
         }
         self.keeps_lost_effects |= stations.is_shut_out;
+        self.lasting.iter_mut().for_each(|it| it.merge(stations.recorded_lasting()));
         self.may_lack_claims |= matches!(self.marks, Marks::Missing | Marks::Unwitnessed(_));
         let records = stations.records().filter_map(|(_, record)| record);
         self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
@@ -411,6 +420,10 @@ impl Confirmation {
         let lost = self.lost_effects.map(Note::LostEffects);
         let doubts_calls = self.has_open_calls && (self.may_lack_claims || self.waiver.is_some());
         let lost = lost.into_iter().chain(doubts_calls.then_some(Note::CallsInDoubt));
+        let lasting = self.lasting.filter(|_| self.was_waived || self.waiver.is_some());
+        let lost = lost.chain(
+            lasting.map(|it| Note::AfterLoss(Lasting { track_jumps: it.track_jumps + 1, ..it }.into())),
+        );
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
         barred.chain(lost).chain([Note::Vouched(self.reformed)]).collect()
     }

@@ -25,6 +25,7 @@ impl Source {
     /// force at a station.
     pub(super) fn heed_stations(&mut self, ctx: &Context, member: &Member) -> Option<Tombstone> {
         let heard = self.stations.records().next().map(|_| &self.facts.heard);
+        self.barred.extend(&self.facts.heard.lasting.barred);
         self.pipeline.as_mut()?.life_cycle.heed(ctx.session, heard);
         // A crew that is not confirmed may have been started from backups, so that they can be saved.
         (heard?.end == End::Discarded && member.is_confirmed()).then(|| {
@@ -40,7 +41,7 @@ impl Source {
     pub(super) fn report_facts(&mut self, ctx: &mut Context, member: &Member, tick: bool) {
         let (Some(pipeline), Some(committed)) = (&self.pipeline, member.ledger()) else { return };
         let (life_cycle, crew) = (&pipeline.life_cycle, member.consensus.crew());
-        let is_awaited = life_cycle.awaits_record(committed) || self.stations.awaits_rejection();
+        let is_awaited = life_cycle.awaits_record(committed) || self.stations.awaits_recording();
         if !(tick || is_awaited) || self.stations.records().next().is_none() {
             return;
         }
@@ -48,6 +49,7 @@ impl Source {
         facts.logged_epoch = self.facts.heard.logged_epoch;
         if member.is_confirmed() {
             (facts.crew, facts.last_rejected) = (Some(LastCrew::of(crew)), Some(committed.last_rejected()));
+            facts.lasting = self.stations.lasting().clone();
             // No mark is left that a takeover could have frozen, and a suspended session gives its state up by agreement.
             let has_no_mark =
                 self.stations.records().all(|(_, it)| it.is_some_and(|it| it.is_whole() && !it.is_relied_on));

@@ -206,9 +206,11 @@ impl Source {
     pub fn may_report_commit(&mut self, now: Time, request: Request) -> bool {
         // `resume` names the session as its own owner before it gives the word without which nothing is noted.
         let is_own = matches!(request, Request::LogOwner { session, owner } if owner.session == session);
+        let is_unrecorded =
+            matches!(request, Request::Bar { client, .. } if !self.stations.has_recorded_bar(client));
         self.life_cycle().is_some_and(LifeCycle::is_taken)
             || (is_own && self.has_lost_its_records())
-            || self.unnoted.may_answer(now, &mut self.stations, request)
+            || (!is_unrecorded && self.unnoted.may_answer(now, &mut self.stations, request))
     }
 
     pub fn seed_mark(&mut self) -> Result<(), String> {

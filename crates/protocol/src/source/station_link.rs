@@ -34,7 +34,7 @@ pub(super) struct StationLink {
     /// How far it has noted this source's generation.
     pub noted: Option<Rank>,
     pub noted_effects: Seq,
-    pub noted_rejection: Seq,
+    pub noted_account: Seq,
     /// Nothing waits for it until it notes a commit in time, or restarts.
     pub is_late: bool,
     /// A commit that another station has noted and this one has not, and since when.
@@ -74,7 +74,7 @@ impl StationLink {
             shows_loss: false,
             noted: None,
             noted_effects: Seq(0),
-            noted_rejection: Seq(0),
+            noted_account: Seq(0),
             is_late: false,
             lacks: None,
             pings: Pings::default(),
@@ -163,7 +163,6 @@ impl StationLink {
     pub fn on_note(&mut self, record: &StationRecord) {
         self.noted = self.noted.max(record.mark);
         self.noted_effects = self.noted_effects.max(record.last_effect);
-        self.noted_rejection = self.noted_rejection.max(record.facts.last_rejected.unwrap_or_default());
     }
 
     /// For how long it has been unable to note.

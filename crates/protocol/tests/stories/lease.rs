@@ -135,3 +135,19 @@ fn a_winner_does_not_swap_a_voter_at_a_fence_while_an_earlier_lease_may_run() {
     });
     assert!(stage.leases.iter().all(|&(host, until)| host != 0 || until <= stage.now));
 }
+
+/// A host that was paused with its clock has its lease in the same way, so a save cannot take that for proof.
+#[test]
+fn a_source_shows_that_it_still_leads_only_by_an_echo_from_after_it_was_asked() {
+    for is_cut_off in [false, true] {
+        let mut stage = Stage::serving_with_long_timeouts();
+        if is_cut_off {
+            stage.isolate(0);
+        }
+        let asked = stage.status(0).unwrap();
+        assert!(asked.has_lease && !asked.has_led_since(&asked));
+        stage.run(100);
+        let later = stage.status(0).unwrap();
+        assert_eq!((later.has_lease, later.has_led_since(&asked)), (true, !is_cut_off));
+    }
+}

@@ -213,14 +213,14 @@ fn own_caller(stage: &mut Stage) -> OpenCaller {
     callers.remove(0).open.unwrap()
 }
 
-fn log_rejection(stage: &mut Stage, effect: u64) -> Response {
+pub fn log_rejection(stage: &mut Stage, effect: u64) -> Response {
     let (source, session) = (stage.source().unwrap(), stage.spec.id());
     let rejections = vec![(Seq(effect), Rejected::whole(400, "no".into()))];
     stage.operate(source, Request::LogRejections { session, rejections })
 }
 
 /// The service has not answered either of two effects.
-fn owing_two_effects() -> Stage {
+pub fn owing_two_effects() -> Stage {
     let mut stage = Stage::without_clients();
     let pid = stage.join(1);
     stage.sink_away = true;

@@ -149,6 +149,7 @@ impl Oracle {
     /// A client that follows `term` gives its application a transient output.
     pub fn delivered_transient(&self, client: ClientId, term: Term, output: &TransientOutput) -> Checked {
         let TransientOutput { track, number, is_dependent, payload, .. } = output;
+        let number = &statite_protocol::Seq(number.0 % statite_protocol::Lasting::TRACK_JUMP);
         let agrees = |it: &Transient| (it.is_dependent, &it.payload) == (*is_dependent, payload);
         match self.history_of(term).transients(client, *track).find(|it| it.get(*number).is_some_and(agrees))
         {

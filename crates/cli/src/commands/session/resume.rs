@@ -1,5 +1,6 @@
 //! `statite session resume`.
 
+mod lasting;
 mod requests;
 
 use std::time::Duration;
@@ -7,9 +8,10 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Result, bail, ensure};
 use serde_json::json;
 use statite_admin::{Call, Liveness, Operator, OperatorError, Search, SessionSurvey, Survey};
-use statite_protocol::wire::{Request, Resume, State, Trace};
+use statite_protocol::wire::{Request, Resume, State};
 use statite_protocol::{ClientId, Dispute, Rank};
 
+use self::lasting::{known_to_stations, progress_of};
 use self::requests::{ask_until_changed, await_note, end_suspension};
 use super::condition::{advice, numbers, objections, waits_for};
 use super::later_owners::LaterOwner;
@@ -74,7 +76,7 @@ struct Options {
     // It resumes although a restored session's rejections cannot be read. There is no gain to measure. It is off
     // because the service could apply an effect after later ones. Use it after comparing the service's record by
     // hand. See journal/bugs/r43-restore-repeats-a-rejected-effect.md.
-    /// Call its unanswered effects although another session with its state may have had them rejected
+    /// Call its unanswered effects although they may have been rejected, in a lost history or another session with its state
     #[arg(long, conflicts_with = MANY)]
     accept_doubtful_effects: bool,
     // It gets a session past an event that its app cannot handle. There is no gain to measure. It is off because the
@@ -148,7 +150,8 @@ fn resume(args: Options, operator: &mut Operator, out: &Context) -> Result<Outco
             "nothing was changed, because {name} is being served by another crew, whose commits its stations are noting now. \
              The hosts that answer have old disks. Reach the other hosts, or stop them first"
         );
-        risks = risks_of(operator, &session, &resume);
+        let known = known_to_stations(operator, &session);
+        risks = [risks_of(operator, &session, &resume), known.risks].concat();
         // Showing a loss counts as the operator's having seen it.
         ensure!(
             !args.is_one_of_many,
@@ -158,7 +161,8 @@ fn resume(args: Options, operator: &mut Operator, out: &Context) -> Result<Outco
             "{name} was recovered from disks. Carrying on risks this:\n  {}",
             risks.join("\n  ")
         ));
-        needs = missing_flags(&session, &resume)?;
+        let doubt = known.has_doubtful_effects.then_some(args.accept_doubtful_effects);
+        needs = missing_flags(&session, &resume, doubt)?;
         let mark = highest.filter(|it| is_behind && it.generation != session.status().crew.reformed);
         loss = mark.map(|mark| ShownLoss::of(session.id(), mark, out.cluster_path));
         let has_changed = mark.is_some_and(|mark| source_has_shown_another(operator, &session, mark))
@@ -372,8 +376,8 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
             list(stations)
         ));
     }
-    let held = match session.source().map(|source| operator.inspect(source, session.id())) {
-        Some(Ok(Trace::Held { progress: Some(progress), .. })) if !progress.clients.is_empty() => {
+    let held = match progress_of(operator, session) {
+        Some(progress) if !progress.clients.is_empty() => {
             let each = progress.clients.iter().map(|(client, last)| format!("{last} of client {}", client.0));
             format!(", whose last inputs are {}", list(each))
         }
@@ -396,8 +400,9 @@ fn risks_of(operator: &mut Operator, session: &SessionSurvey, resume: &Resume) -
     risks
 }
 
-/// The full set of flags needed to resume, or `None` if all were given.
-fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<String>> {
+/// The full set of flags needed to resume, or `None` if all were given. If effects are doubtful, `doubt` says whether that has
+/// been accepted.
+fn missing_flags(session: &SessionSurvey, given: &Resume, doubt: Option<bool>) -> Result<Option<String>> {
     let mut objectors = Vec::new();
     match session.state() {
         Some(State::Disputed(Dispute { service: Some((applied, held)), .. })) if applied > held => {
@@ -412,7 +417,11 @@ fn missing_flags(session: &SessionSurvey, given: &Resume) -> Result<Option<Strin
     if differs || matches!(session.state(), Some(State::Unconfirmed { awaits_service: true, .. })) {
         flags += " --without-service";
     }
+    if doubt.is_some() {
+        flags += " --accept-doubtful-effects";
+    }
     let is_accepted = given.accept_loss
+        && doubt != Some(false)
         && (given.without_service || !differs)
         && objectors.iter().all(|client| given.bar.contains(client));
     Ok((!is_accepted).then_some(flags))

@@ -29,6 +29,7 @@ impl Source {
         let cannot_move = !in_range && self.cannot_move_into_range(ctx.now, member);
         let stations = &mut self.stations;
         stations.observe(ctx, member);
+        stations.observe_lasting(member, tick);
         if let Some(confirmation) = self.pipeline.as_mut().and_then(|it| it.life_cycle.confirmation.as_mut())
         {
             confirmation.follow(member.consensus.crew());
@@ -112,8 +113,10 @@ impl Pipeline {
         self.calls.queue_results(ledger, |result| self.connections.push(result));
         if ledger.owes_calls() && self.life_cycle.may_call(ledger) {
             let bundle = ledger.upgrades.bundle().unwrap_or(consensus.spec.bundle);
-            let is_noted =
-                |end| stations.committed().is_some_and(|it| stations.await_note(Rank { end, ..it }));
+            let is_noted = |call, end| {
+                stations.committed().is_some_and(|it| stations.await_note(Rank { end, ..it }))
+                    && stations.has_recorded_call(call)
+            };
             self.calls.poll(
                 ctx,
                 Calling { term, bundle, committed: ledger, is_noted },

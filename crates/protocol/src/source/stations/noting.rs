@@ -49,16 +49,16 @@ fn held_up_since(
     link: &StationLink,
     ranks: &Noting<Option<Rank>>,
     effects: &Noting<Seq>,
-    rejections: &Noting<Seq>,
+    accounts: &Noting<Seq>,
 ) -> Option<Time> {
-    let counts = [effects.held_up_since(link.noted_effects), rejections.held_up_since(link.noted_rejection)];
+    let counts = [effects.held_up_since(link.noted_effects), accounts.held_up_since(link.noted_account)];
     counts.into_iter().flatten().chain(ranks.held_up_since(link.noted)).min()
 }
 
 impl Stations {
     pub fn ping_those_awaited(&mut self, ctx: &mut Context) {
         for link in self.links.values_mut().filter(|it| !it.is_late) {
-            if let Some(since) = held_up_since(link, &self.ranks, &self.effects, &self.rejections) {
+            if let Some(since) = held_up_since(link, &self.ranks, &self.effects, &self.accounts) {
                 link.ping_if_due(ctx, since, &self.in_range);
             }
         }
@@ -85,7 +85,7 @@ impl Stations {
             if made_up.is_some_and(|(_, since)| now < since + LATE_AFTER) || is_ahead {
                 link.is_late = false;
             }
-            let since = held_up_since(link, &self.ranks, &self.effects, &self.rejections);
+            let since = held_up_since(link, &self.ranks, &self.effects, &self.accounts);
             link.is_late |= since.is_some_and(|since| now >= since + LATE_AFTER || link.pings.is_silent(now));
         }
         let most = self.links.values().filter_map(|it| it.noted).max();
@@ -93,7 +93,7 @@ impl Stations {
         let awaited = self.links.values().filter(is_awaited);
         self.ranks.advance(now, awaited.clone().map(|it| it.noted));
         self.effects.advance(now, awaited.clone().map(|it| it.noted_effects));
-        self.rejections.advance(now, awaited.map(|it| it.noted_rejection));
+        self.accounts.advance(now, awaited.map(|it| it.noted_account));
         for link in self.links.values_mut().filter(|it| it.noted < most) {
             link.lacks = link.lacks.or(most.map(|rank| (rank, now)));
         }
