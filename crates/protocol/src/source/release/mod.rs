@@ -29,7 +29,7 @@ impl Source {
         let cannot_move = !in_range && self.cannot_move_into_range(ctx.now, member);
         let stations = &mut self.stations;
         stations.observe(ctx, member);
-        stations.observe_lasting(member, tick);
+        stations.observe_lasting(ctx.now, member, tick);
         if let Some(confirmation) = self.pipeline.as_mut().and_then(|it| it.life_cycle.confirmation.as_mut())
         {
             confirmation.follow(member.consensus.crew());

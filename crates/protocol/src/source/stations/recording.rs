@@ -4,7 +4,7 @@
 
 use super::Stations;
 use crate::member::Member;
-use crate::{ClientId, Facts, Lasting, ProtocolVersion, Rank, Seq, StationRecord};
+use crate::{ClientId, Facts, Lasting, ProtocolVersion, Rank, Seq, Time};
 
 #[derive(Clone, Default, PartialEq)]
 struct Account {
@@ -22,26 +22,17 @@ pub(super) struct Recording {
     has_lasting: bool,
 }
 
-impl Recording {
-    pub fn is_met_by(&self, record: &StationRecord) -> bool {
-        self.awaited.as_ref().is_some_and(|(Account { last_rejected, lasting }, rank)| {
-            record.covers(*rank)
-                && record.facts.last_rejected.unwrap_or_default() >= *last_rejected
-                && record.facts.include(&Facts { lasting: lasting.clone(), ..Facts::default() })
-        })
+impl Account {
+    fn is_in(&self, facts: &Facts) -> bool {
+        facts.last_rejected.unwrap_or_default() >= self.last_rejected
+            && facts.include(&Facts { lasting: self.lasting.clone(), ..Facts::default() })
     }
 }
 
 impl Stations {
     /// Call it after [`observe`](Self::observe).
-    pub fn observe_lasting(&mut self, member: &Member, tick: bool) {
-        let recording = &mut self.recording;
-        if !self.accounts.is_awaited()
-            && let Some((account, _)) = recording.awaited.take()
-        {
-            recording.recorded = account;
-        }
-        let Some(ledger) = member.ledger() else { return };
+    pub fn observe_lasting(&mut self, now: Time, member: &Member, tick: bool) {
+        let (Some(ledger), recording) = (member.ledger(), &mut self.recording) else { return };
         recording.committed.last_rejected = ledger.last_rejected();
         recording.has_lasting = member.consensus.crew().version >= ProtocolVersion::SEVEN;
         if recording.has_lasting {
@@ -50,13 +41,29 @@ impl Stations {
             let (last_call, track_jumps) = (ledger.calls.last(), ledger.clients.track_jumps);
             recording.committed.lasting.merge(Lasting { last_call, track_jumps, barred });
         }
+        self.count_records(now);
         if let Some(rank) = self.committed
-            && recording.awaited.is_none()
-            && recording.committed != recording.recorded
+            && self.recording.awaited.is_none()
+            && self.recording.committed != self.recording.recorded
         {
-            recording.awaited = Some((recording.committed.clone(), rank));
+            self.recording.awaited = Some((self.recording.committed.clone(), rank));
             self.accounts.wanted = self.accounts.wanted.next();
             self.await_note(rank);
+            // A new source may have had the answers before its state.
+            self.count_records(now);
+        }
+    }
+
+    fn count_records(&mut self, now: Time) {
+        let Some((account, rank)) = &self.recording.awaited else { return };
+        for link in self.links.values_mut().filter(|it| it.noted >= Some(*rank)) {
+            if link.record.as_ref().is_some_and(|it| it.covers(*rank) && account.is_in(&it.facts)) {
+                link.noted_account = self.accounts.wanted;
+            }
+        }
+        self.count_notes(now);
+        if let Some((account, _)) = self.recording.awaited.take_if(|_| !self.accounts.is_awaited()) {
+            self.recording.recorded = account;
         }
     }
 
