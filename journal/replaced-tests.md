@@ -217,3 +217,17 @@ Since [R1560's fix](witnessed-recoveries.md) such a recovery waits. Each of thes
 - The simulator's operator gives it, within the same 5 s. A run fails if it is asked for although no disk was harmed or no station has restarted.
 
 The simulator's oracle also takes the jump of an accepted loss off a transient output's number before it looks that output up.
+
+## The place of a repeated save
+
+`an_apps_sessions_are_upgraded_resumed_saved_and_closed_together` demanded that a repeated save lie beside a damaged one, which is [O2690](bugs/o2690-repeated-save-of-all-leaves-a-stale-save.md).
+It now demands that the new save has the first place and replays, and that the damaged one is still there.
+
+`own_file_is_called_a_refusal` replaces the file's `protocol` with 9, where it added a line with 7. A new cluster's file now has that line, and the case needs a version that no build speaks.
+
+## A refused request that is repeated
+
+`http_api:a_request_gives_one_session_however_it_is_repeated` made its newer session with a request that had been refused with `name_taken`. No server can tell that from a delayed copy of the request, which is [O2764](bugs/o2764-name-taken-is-followed-by-a-session.md).
+It now demands that this request is still refused, also after each station has been emptied in turn, and makes the newer session with a third key.
+
+`repeated_create_leaves_a_session:repeated_through_the_api` wanted `status` to name the first attempt unless that was gone from the list. A closed session is listed for some seconds, and `status` has nothing to say of it, so `closed` now counts as gone, as in the case's last demand.
