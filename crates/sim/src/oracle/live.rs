@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use statite_protocol::wire::{self, Standing, Transients};
 use statite_protocol::{
-    ClientId, Digest, Holder, HostId, Index, Note, Piece, Position, Presence, Term, Track, Transient,
-    TransientOutput,
+    ClientId, Digest, Holder, HostId, Index, Lasting, Note, Piece, Position, Presence, Seq, Term, Track,
+    Transient, TransientOutput,
 };
 
 use super::Oracle;
@@ -110,6 +110,11 @@ impl History {
     }
 }
 
+/// A transient output's place in its own history.
+fn without_jumps(number: Seq) -> Seq {
+    Seq(number.0 % Lasting::TRACK_JUMP)
+}
+
 impl Oracle {
     pub(super) fn sent_transients(
         &mut self,
@@ -125,7 +130,7 @@ impl Oracle {
             };
             self.justify(host, log, |history| {
                 let current = history.clients.get(&client).and_then(|it| it.live.transients.get(&track));
-                current.is_some_and(|it| it.last() >= number)
+                current.is_some_and(|it| it.last() >= without_jumps(number))
             })
         })
     }
@@ -149,7 +154,7 @@ impl Oracle {
     /// A client that follows `term` gives its application a transient output.
     pub fn delivered_transient(&self, client: ClientId, term: Term, output: &TransientOutput) -> Checked {
         let TransientOutput { track, number, is_dependent, payload, .. } = output;
-        let number = &statite_protocol::Seq(number.0 % statite_protocol::Lasting::TRACK_JUMP);
+        let number = &without_jumps(*number);
         let agrees = |it: &Transient| (it.is_dependent, &it.payload) == (*is_dependent, payload);
         match self.history_of(term).transients(client, *track).find(|it| it.get(*number).is_some_and(agrees))
         {
