@@ -222,6 +222,18 @@ The stories' app now keeps a failed event across an upgrade, as the membrane doe
 | `headset/test/fleet.test.js` | It expects the console to show that the build speaks versions 6 to 7 |
 | The README's list of bugs, in `audit/test_documents.py` | It replaces both tests of `docs/known-issues.md`. It now also covers bugs that are outside the fault model, and any whose case is expected to fail. Nothing checks which heading a bug is under |
 
+## A power cut that costs a disk and restarts a station
+
+Since [R1560's fix](witnessed-recoveries.md) such a recovery waits. Each of these now demands that wait and its reason, gives the operator's word, and then makes its old demand.
+
+- The stories `a_power_cut_of_everything_needs_no_client_bystander_or_service`, `a_log_that_a_recovery_passes_over_is_kept_until_every_station_has_granted_that` and `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it`. The first has gained a run that harms no disk and has no operator.
+- The case `power_cuts_need_nobody:of_any_hosts_and_stations`, with the same seed. It gives the session 5 s to ask, and 5 s from the word.
+- The cases of `voter_returns_with_more`, whose set-up is R1560's history. The word is now what lets the old log serve.
+- `audit/power_cuts.py` and the audit's plan `stations-and-hosts` give the word if it is asked for.
+- The simulator's operator gives it, within the same 5 s. A run fails if it is asked for although no disk was harmed or no station has restarted.
+
+The simulator's oracle also takes the jump of an accepted loss off a transient output's number before it looks that output up.
+
 ## The place of a repeated save
 
 `an_apps_sessions_are_upgraded_resumed_saved_and_closed_together` demanded that a repeated save lie beside a damaged one, which is [O2690](bugs/o2690-repeated-save-of-all-leaves-a-stale-save.md).

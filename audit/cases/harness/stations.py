@@ -128,6 +128,13 @@ class Stations:
         demand(asks, f"the session waits for {self.cluster.show(session).get('waits_for')}, and not for the operator's word")
         self.cluster.operate("cluster", "add-stations", "--disks-are-current", *flags)
 
+    def vouch_without_a_disk(self, session: str, seconds: float = 15) -> None:
+        """A recovery that lacks a disk must wait, and say why, if a station has restarted. One command then ends the wait."""
+        waits = lambda: self.cluster.show(session).get("waits_for") or ""
+        asks = wait(lambda: "without one of its hosts' disks" in waits(), seconds, 0.1)
+        demand(asks, f"the session waits for {waits() or 'nothing'}, and not because of its lost disk")
+        self.vouch_for_disks(session)
+
     def signal(self, number: int, *names: str) -> None:
         for name in names:
             self.processes[name].send_signal(number)

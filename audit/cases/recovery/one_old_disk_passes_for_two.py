@@ -1,9 +1,9 @@
 """Only ONE host's disk is put back, with the stations'. A second host is emptied or revoked, and the third lost power first.
 
-docs/promises.md excuses an unseen rollback only if two of a crew's disks are put back.
+The two logs that are left agree with the stations, whose restart is all that gives them away.
 """
 
-from harness import Cluster, apps, case, expected_to_fail, say
+from harness import Cluster, apps, case, say
 from one_station_hides_a_rollback import back_up, begin, judge, put_back
 
 
@@ -35,13 +35,11 @@ def recover(is_revoked=False, stations_go_back=True):
 
 
 @case("R1560", seconds=20)
-@expected_to_fail("nobody accepted a loss")
 def another_is_emptied():
     return recover()
 
 
 @case("R1560", seconds=20)
-@expected_to_fail("nobody accepted a loss")
 def another_is_revoked():
     return recover(is_revoked=True)
 

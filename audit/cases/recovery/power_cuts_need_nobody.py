@@ -1,7 +1,8 @@
 """Promise 17: after a power cut of hosts and stations, a session reopens within 5 s of its crew and its stations being up.
 
 Each cut drops unsynced writes. Clients come, and some never return. Hosts outside the crew may stay dead, and one disk of
-the crew may be lost. `POWER_CUTS` and `POWER_SEED` make a longer or another run.
+the crew may be lost. If a station has restarted too, it must ask for the operator's word in that time, and then reopen.
+`POWER_CUTS` and `POWER_SEED` make a longer or another run.
 """
 
 import os
@@ -28,11 +29,13 @@ def visit(witness, number, terminal, token=None):
     return client
 
 
-def reopen(witness, hosts, stations, newcomer, seconds):
+def reopen(witness, hosts, stations, newcomer, seconds, *, needs_word=False):
     """Returns how long it took. A client that remembers the session would dispute any loss."""
     cluster, regular = witness.cluster, witness.clients[0]
     cluster.start(*hosts)
     cluster.stations.start(*stations)
+    if needs_word:
+        cluster.stations.vouch_without_a_disk(witness.session, seconds)
     began = time.time()
     first = newcomer() if newcomer else regular
     is_served, took = first.is_served(seconds), time.time() - began
@@ -71,7 +74,8 @@ def of_any_hosts_and_stations():
             witness.clients[0].leave()
             newcomer = lambda number=2 * cut + 2, place=place, token=token: visit(witness, number, place, token)
         say(f"cut {cut}: crew {crew}, dead {dead}, emptied {emptied}, stations {struck}, only a newcomer: {bool(newcomer)}")
-        times.append(reopen(witness, sorted({*cluster.hosts} - {*dead}), struck, newcomer, REOPENS_WITHIN_S))
+        alive = sorted({*cluster.hosts} - {*dead})
+        times.append(reopen(witness, alive, struck, newcomer, REOPENS_WITHIN_S, needs_word=bool(emptied and struck)))
         cluster.start(*dead)
     need(power.dropped_by_hosts and power.dropped_by_stations, "no cut dropped a write")
     return (
