@@ -162,17 +162,6 @@ fn resume(args: Options, operator: &mut Operator, out: &Context) -> Result<Outco
         );
         let known = known_to_stations(operator, &session);
         risks = [risks_of(operator, &session, &resume), known.risks].concat();
-        // Showing a loss counts as the operator's having seen it.
-        ensure!(
-            !args.is_one_of_many,
-            "nothing was changed, because it was recovered from disks. Resume it by itself"
-        );
-        out.say(&format!(
-            "{name} was recovered from disks. Carrying on risks this:\n  {}",
-            risks.join("\n  ")
-        ));
-        let doubt = known.has_doubtful_effects.then_some(args.accept_doubtful_effects);
-        needs = missing_flags(&session, &resume, doubt)?;
         let cause = match session.status().crew.is_confirmed()
             && matches!(session.state(), Some(State::Unmarked { .. }))
         {
@@ -185,7 +174,8 @@ fn resume(args: Options, operator: &mut Operator, out: &Context) -> Result<Outco
         // Showing a loss counts as the operator's having seen it.
         ensure!(!args.is_one_of_many, "nothing was changed, because it {cause}. Resume it by itself");
         out.say(&format!("{name} {cause}. Carrying on risks this:\n  {}", risks.join("\n  ")));
-        needs = missing_flags(&session, &resume)?;
+        let doubt = known.has_doubtful_effects.then_some(args.accept_doubtful_effects);
+        needs = missing_flags(&session, &resume, doubt)?;
         let mark = highest.filter(|it| is_behind && it.generation != session.status().crew.reformed);
         loss = mark.map(|mark| ShownLoss::of(session.id(), mark, out.cluster_path));
         let has_changed = mark.is_some_and(|mark| source_has_shown_another(operator, &session, mark))
