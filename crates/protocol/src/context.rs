@@ -65,6 +65,8 @@ pub(crate) struct Host {
     pub sync_times: SyncTimes,
     pub delays: Delays,
     pub unsteadiness: Unsteadiness,
+    /// One of its sources has left to make room for jobs, so no other does until then.
+    pub makes_room_until: Time,
     /// This host's speed, once it has run a trial.
     pub speed: Option<SpeedReport>,
     pub peer_speeds: PeerSpeeds,
@@ -109,6 +111,7 @@ impl Host {
             sync_times: SyncTimes::default(),
             delays: Delays::default(),
             unsteadiness: Unsteadiness::default(),
+            makes_room_until: Time::ZERO,
             speed: None,
             peer_speeds: PeerSpeeds::default(),
             bookings: KnownBookings::default(),

@@ -78,7 +78,7 @@ impl OutageDetector {
     }
 
     /// The latest time at which the session is known to have served. What was on its way at a fault can arrive long after.
-    fn live_at(&self) -> Time {
+    pub fn live_at(&self) -> Time {
         self.served_at.min(self.inputs.answered_at() + HELLO_INTERVAL)
     }
 

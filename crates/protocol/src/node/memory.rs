@@ -65,7 +65,7 @@ impl Node {
             replica.wake = now;
             match &mut replica.source {
                 // If followers' hosts did this too, they would pass sessions back and forth.
-                Some(source) if is_source => source.request_move(now, None),
+                Some(source) if is_source => source.give_way(now + 2 * LOOK_EVERY),
                 _ if used_as == Use::Spare => {
                     replica.member.give_up_memory(&mut self.host.at(now, session), 2 * LOOK_EVERY)
                 }

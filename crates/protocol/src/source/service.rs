@@ -6,9 +6,9 @@
 //!
 //! A source that limps hands over to a voter in range. It limps if its inputs keep waiting for its stalls, its slower
 //! processor or its links, over twice as long as they would have at that voter's worst in the last second or two. It goes
-//! once such waits add up to 240 ms. One stall is never enough, and waiting for a core does not count. If its successor limps
-//! at once too, the session stays there for a minute. No planned handover goes to a host that limps, until the source is
-//! about to set.
+//! once such waits add up to 240 ms. One stall is never enough, and waiting for a core does not count.
+//!
+//! A follower limps if it would have to leave by the same rule: its stalls are that long, and keep delaying its reports.
 
 use std::time::Duration;
 
@@ -27,16 +27,12 @@ const MOST_FOR_A_STALL: Duration = Duration::from_millis(200);
 /// When an app's turns become longer, the source sees so first. So it takes their least time in this many ticks, in which
 /// a hot follower replays and reports them.
 const TURN_TICKS: usize = 6;
-/// A follower limps if it is later than twice the source by this much.
+/// One stall or late report is enough for a follower to limp, if it exceeds twice the source's by this much.
 const LIMPING_FOLLOWER: Duration = Duration::from_millis(100);
 /// Followers time the link between them for this long after the source's own links were last late.
 const PINGS_FOR: Duration = Duration::from_secs(1);
 /// A host that sets sooner than this is not worth a move.
-const WORTH_A_MOVE: Duration = Duration::from_secs(5);
-/// If the successor of a limping source limps within this, the trouble has moved with the session, which then stays
-/// for so long.
-const HELPS_WITHIN: Duration = Duration::from_secs(3);
-const STAYS_FOR: Duration = Duration::from_secs(60);
+pub(super) const WORTH_A_MOVE: Duration = Duration::from_secs(5);
 
 /// What an input waits for on one host.
 #[derive(Clone, Copy)]
@@ -81,7 +77,6 @@ pub(super) struct Service {
     /// The followers whose stalls or links are far worse than this host's.
     limping: Vec<MemberId>,
     pings_until: Time,
-    stays_until: Time,
 }
 
 impl Service {
@@ -141,15 +136,18 @@ impl Source {
             let is_news = report.echo > self.service.well_at;
             let could_serve = self.placement.window(it.host(), now) > WORTH_A_MOVE
                 && !self.placement.is_excluded(it.host())
+                && !report.has_fled
                 && !report.is_paused
                 && !report.is_disk_stalled;
             could_serve.then(|| (it, own.beyond(theirs, stalled, now.since(sampled_at)), is_news))
         };
         let best = voters().filter_map(gain).max_by(|a, b| a.1.total_cmp(&b.1));
-        let usual = 2 * (ctx.host.delays.stall(now) + own.links) + LIMPING_FOLLOWER;
+        let usual = 2 * (ctx.host.delays.stall(now) + own.links);
         let limps = |&(it, follower): &(MemberId, &Follower)| {
             let stall = follower.report.as_ref().map(|it| it.delays.stall);
-            stall.max(lateness((it, follower))) > Some(usual)
+            // A directive meets a stall half-way through, on average.
+            let stutters = stall > Some(usual + LATE) && 2 * follower.mean_lateness > LATE;
+            stutters || stall.max(lateness((it, follower))) > Some(usual + LIMPING_FOLLOWER)
         };
 
         let service = &mut self.service;
@@ -163,10 +161,6 @@ impl Source {
         if service.waited == 0.0 {
             service.well_at = now;
         }
-        service.better = best.filter(|it| it.2 && now >= service.stays_until).map(|(it, ..)| it);
-        let has_left = |(_, it): (_, &Follower)| it.report.as_ref().is_some_and(|it| it.has_left_limping);
-        if service.better_source().is_some() && now < self.since + HELPS_WITHIN && voters().any(has_left) {
-            (service.better, service.stays_until) = (None, now + STAYS_FOR);
-        }
+        service.better = best.filter(|it| it.2).map(|(it, ..)| it);
     }
 }

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::member::{Member, Projection};
 use crate::timing::FIRST_TURN_RETRY;
 use crate::wire::{CallNews, Inputs};
-use crate::{ClientId, Event, Exclusion, HostId, Note, Notice, Ran, Seq, ServiceAnswer, Term, Time, Usage};
+use crate::{ClientId, Event, HostId, Note, Notice, Ran, Seq, ServiceAnswer, Term, Time, Usage};
 
 /// A source that could not finish a turn gives another host this long to take over, before it tries again itself.
 const SECOND_HOST_WITHIN: Duration = Duration::from_secs(3);
@@ -126,7 +126,6 @@ impl Source {
             let is_repeated = ctx.now < self.turns_wait_until + LONGEST_RETRY;
             self.turns_wait = (self.turns_wait * 4 * u32::from(is_repeated)).clamp(least, LONGEST_RETRY);
             self.turns_wait_until = ctx.now + self.turns_wait;
-            self.placement.exclude(ctx, ctx.host.id, Exclusion::TooSlow);
         }
     }
 

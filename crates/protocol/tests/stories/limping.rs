@@ -251,3 +251,16 @@ fn a_silent_voter_is_waited_for_longer_while_every_host_is_late() {
     stage.isolate(2);
     stage.run_until("it is replaced", |stage| stage.voters(0) == Some(vec![0, 1, 3]));
 }
+
+/// T2743. It would leave again at once.
+#[test]
+fn a_successor_that_limps_mildly_is_passed_over_for_a_sound_voter() {
+    let mut stage = Stage::serving();
+    stage.sets_at = Some((0, stage.now + 6000));
+    for elapsed in 0..8000 {
+        stage.hosts[1].frozen = elapsed % 100 >= 20;
+        stage.wanted_source = (elapsed > 1000).then_some(1);
+        stage.run(1);
+    }
+    assert_eq!((fences(&stage), stage.source()), (vec![MoveCause::Planned], Some(2)));
+}

@@ -30,6 +30,7 @@ mod jobs;
 mod kept_outputs;
 mod keyed_calls;
 mod last_turn;
+mod late_links;
 mod late_reports;
 mod lease;
 mod limping;

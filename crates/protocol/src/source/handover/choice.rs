@@ -1,16 +1,22 @@
-//! When to stop for a fence, and for whom.
+//! The one judge of when a source stops for a fence, and for whom.
 //!
-//! A successor that hears no client at all, or that has just given the session up because clients complained, is a last
-//! resort. It is used only if the source must leave, and at the end of the source's window any other is preferred.
+//! A source leaves by the sky's plan, at an operator's word, or for a [`Reason`].
+//!
+//! - If it **must** leave, it takes the best host that there is.
+//! - If it only **should**, it waits for the [back-off](super::back_off), and takes only a host that is *sound*: one that
+//!   hears a client, does not limp, and has not lately fled from this session itself.
+//! - The plan waits for its successor to be sound. Just before the source sets, any sound voter is preferred.
 
 use std::time::Duration;
 
+use super::reasons::{Reason, URGENT_WINDOW};
 use super::{Handover, Phase};
 use crate::context::Context;
 use crate::member::Member;
 use crate::source::follower_tracker::Follower;
 use crate::source::pipeline::Pipeline;
 use crate::source::placement::Placement;
+use crate::source::service::WORTH_A_MOVE;
 use crate::source::{CATCH_UP_WITHIN, Source};
 use crate::timing::HAND_OVER_AFTER_COMPLAINT;
 use crate::wire::Report;
@@ -20,18 +26,46 @@ use crate::{MemberId, MoveCause, Time};
 const IN_STEP: Duration = Duration::from_millis(1);
 /// A successor that is hot but never quite in step is not waited for beyond this.
 const LONGEST_IN_STEP_WAIT: Duration = Duration::from_millis(1500);
-/// With this little of its window left, the source takes any hot host that stays longer.
-const URGENT_WINDOW: Duration = Duration::from_millis(300);
 /// A planned fence waits this long for an instant at which the whole log happens to be synced.
 /// Stopping first would add that sync, and the successor's, to the pause.
 const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
-/// A source cannot tell whether the service is down or only its own path there, so after this long it lets another host
-/// try. While a service is down, each session that owes it an effect moves this often.
-const LONGEST_UNANSWERED: Duration = Duration::from_secs(30);
-/// With less than this of its window left, a source hands over even to a host that limps.
+/// With less than this of its window left, a source no longer waits for its successor to recover.
 const LAST_WINDOW: Duration = Duration::from_millis(1500);
-/// For this long, a source that has left because it limped is given the session back only out of need.
-const NO_RETURN_FOR: Duration = Duration::from_secs(10);
+/// Sessions that starve each other's jobs all notice at once. So a host sends one away, and then gives the others, and
+/// its peers' reports of room, this long to show the effect.
+const ROOM_SHOWS_WITHIN: Duration = Duration::from_secs(5);
+
+/// A voter that could take a fence now.
+struct Candidate<'a> {
+    id: MemberId,
+    follower: &'a Follower,
+    report: &'a Report,
+    window: Duration,
+    hears_a_client: bool,
+    is_sound: bool,
+}
+
+impl Candidate<'_> {
+    fn rank(&self) -> impl Ord {
+        (self.hears_a_client, !self.report.is_paused, self.is_sound, self.window)
+    }
+}
+
+fn candidates<'a>(now: Time, member: &Member, source: &'a Source) -> Vec<Candidate<'a>> {
+    let (consensus, clients) = (&member.consensus, member.local_clients());
+    let candidate = |(id, follower): (MemberId, &'a Follower)| {
+        let report = follower.current(now).filter(|it| it.crew == consensus.crew().since)?;
+        // To a source that limps, every follower's log seems late.
+        let seems_late = source.service.better_source() == Some(id) && follower.is_streaming(now);
+        let can_lead =
+            (follower.is_hot(now) || seems_late) && !consensus.crew().is_joint() && consensus.can_fence_with(id);
+        let hears_a_client = clients.is_empty() || clients.keys().any(|it| report.hears(it));
+        let is_sound = hears_a_client && !report.has_fled && !source.service.limps(id);
+        let window = source.placement.window(id.host(), now);
+        can_lead.then_some(Candidate { id, follower, report, window, hears_a_client, is_sound })
+    };
+    source.tracker.iter().filter_map(candidate).collect()
+}
 
 /// Whether the planned fence can wait no longer.
 fn is_overdue(ctx: &Context, placement: &Placement) -> bool {
@@ -48,178 +82,123 @@ impl Handover {
         source: &Source,
         is_prepared: bool,
     ) {
-        let (tracker, placement, pipeline) = (&source.tracker, &source.placement, source.pipeline.as_ref());
-        let (now, consensus) = (ctx.now, &member.consensus);
+        let (now, consensus, placement) = (ctx.now, &member.consensus, &source.placement);
         let Phase::Waiting { possible_since, about_to_stop_since } = self.phase else { return };
         self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
         if !placement.has_advice() || !consensus.has_committed_own_term() {
             return;
         }
-        let can_lead = |&(successor, follower): &(MemberId, &Follower)| {
-            let knows_crew =
-                follower.current(now).is_some_and(|report| report.crew == consensus.crew().since);
-            // To a source that limps, every follower's log seems late.
-            let seems_late = source.service.better_source() == Some(successor) && follower.is_streaming(now);
-            knows_crew
-                && (follower.is_hot(now) || seems_late)
-                && !consensus.crew().is_joint()
-                && consensus.can_fence_with(successor)
-        };
-        let candidates: Vec<_> = tracker.iter().filter(can_lead).collect();
-        let confirmation = pipeline.and_then(|it| it.life_cycle.confirmation.as_ref());
+        let candidates = candidates(now, member, source);
+        let confirmation = source.life_cycle().and_then(|it| it.confirmation.as_ref());
         let stays = confirmation.is_some_and(|it| it.is_listening(now)) && !is_overdue(ctx, placement);
-        let awaits_recovery = placement.next(now).is_some_and(|next| {
-            let limps = |&(it, follower): &(MemberId, &Follower)| {
-                source.service.limps(it) || follower.current(now).is_some_and(|it| it.has_left_limping)
-            };
-            placement.window(ctx.host.id, now) > LAST_WINDOW
-                && placement.early_cause(ctx).is_none()
-                && candidates.iter().any(|it| it.0.host() == next.to && limps(it))
+        let advised = self.advised(ctx, member, placement, &candidates).filter(|_| !stays);
+        let possible_since = advised.map(|_| possible_since.unwrap_or(now));
+        let planned = advised.filter(|it| {
+            let in_step = it.report.lag.is_some_and(|lag| lag <= IN_STEP);
+            let connected = member.local_clients().keys().all(|client| it.report.hears(client));
+            (in_step && connected && is_prepared)
+                || is_overdue(ctx, placement)
+                || possible_since.is_some_and(|since| now.since(since) > LONGEST_IN_STEP_WAIT)
         });
-        let possible = self
-            .planned(ctx, member, &candidates, placement, possible_since.unwrap_or(now), is_prepared)
-            .filter(|_| !stays && !awaits_recovery);
-        let possible_since = possible.map(|_| possible_since.unwrap_or(now));
-        let (planned, about_to_stop_since) = (possible.flatten(), about_to_stop_since.unwrap_or(now));
-        self.phase = if planned.is_some()
-            && !consensus.is_ready_to_fence()
-            && now < about_to_stop_since + LONGEST_SYNC_WAIT
-        {
-            Phase::Waiting { possible_since, about_to_stop_since: Some(about_to_stop_since) }
-        } else if let Some((to, why)) =
-            planned.or_else(|| self.unplanned(ctx, member, &candidates, placement, pipeline))
-        {
-            Phase::Stopping { to, why, since: now, possible_since }
-        } else if let Some(&(to, _)) = candidates.iter().find(|&&(it, follower)| {
-            source.service.better_source() == Some(it) && self.would_serve(now, member, it, follower)
-        }) {
-            self.left_limping_at = Some(now);
-            let why = placement.early_cause(ctx).unwrap_or(MoveCause::TooSlow);
-            Phase::Stopping { to, why, since: now, possible_since }
-        } else {
-            Phase::Waiting { possible_since, about_to_stop_since: None }
+        let about_to_stop_since = about_to_stop_since.unwrap_or(now);
+        let verdict = match planned {
+            Some(_) if !consensus.is_ready_to_fence() && now < about_to_stop_since + LONGEST_SYNC_WAIT => {
+                self.phase = Phase::Waiting { possible_since, about_to_stop_since: Some(about_to_stop_since) };
+                return ctx.sync_within(Duration::ZERO);
+            }
+            Some(it) if source.is_out_of_range(ctx) => Some((it.id, None, MoveCause::Unfit)),
+            Some(it) => Some((it.id, self.relief, placement.early_cause(ctx).unwrap_or(MoveCause::Planned))),
+            None => self.urgent_reasons(ctx, member, source).into_iter().find_map(|reason| {
+                let to = successor(ctx, member, source, &candidates, reason)?;
+                self.may_act_on(ctx, reason).then(|| (to, Some(reason), reason.cause(ctx, source)))
+            }),
         };
-        if self.is_about_to_stop() || self.is_stopping() {
-            ctx.sync_within(Duration::ZERO);
+        let Some((to, reason, why)) = verdict else {
+            self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
+            return;
+        };
+        if reason == Some(Reason::StarvedJobs) {
+            ctx.host.makes_room_until = now + ROOM_SHOWS_WITHIN;
         }
+        self.leaves_for = reason.and_then(Reason::trouble);
+        self.phase = Phase::Stopping { to, why, since: now, possible_since };
+        ctx.sync_within(Duration::ZERO);
     }
 
-    /// `None` unless the planned fence is due and possible. The inner value is `None` while a better moment is awaited.
-    fn planned(
+    pub(super) fn may_act_on(&self, ctx: &Context, reason: Reason) -> bool {
+        let has_waited = reason.trouble().is_none_or(|it| self.back_off.allows_move(ctx.now, it));
+        let has_turn = reason != Reason::StarvedJobs || ctx.now >= ctx.host.makes_room_until;
+        reason.must_leave() || (has_waited && has_turn)
+    }
+
+    /// The successor for the fence that the sky advises, if that is due and possible.
+    fn advised<'a>(
         &self,
         ctx: &Context,
         member: &Member,
-        candidates: &[(MemberId, &Follower)],
         placement: &Placement,
-        waiting_since: Time,
-        is_prepared: bool,
-    ) -> Option<Option<(MemberId, MoveCause)>> {
-        let now = ctx.now;
+        candidates: &'a [Candidate<'a>],
+    ) -> Option<&'a Candidate<'a>> {
         let next =
-            placement.next(now).filter(|next| next.after.is_zero() && !placement.is_excluded(next.to))?;
-        let &(successor, follower) = candidates.iter().find(|(candidate, _)| candidate.host() == next.to)?;
-        let window = placement.window(ctx.host.id, now);
-        if placement.window(next.to, now).is_zero() && !window.is_zero() {
+            placement.next(ctx.now).filter(|next| next.after.is_zero() && !placement.is_excluded(next.to))?;
+        let advised = candidates.iter().find(|it| it.id.host() == next.to)?;
+        let window = placement.window(ctx.host.id, ctx.now);
+        if window.is_zero() {
+            return Some(advised);
+        }
+        // With a stalled disk it could not take the fence, so there would be an election. If paused, it would hand the
+        // session straight back, and its host unpauses it if there is room.
+        let report = advised.report;
+        if advised.window.is_zero() || report.is_disk_stalled || (report.is_paused && member.is_paused) {
             return None;
         }
-        let early_cause = placement.early_cause(ctx);
-        // When the window has ended, `unplanned` picks the best host that is available.
-        if !self.would_serve(now, member, successor, follower) && early_cause.is_none() && !window.is_zero() {
-            return None;
-        }
-
-        let report = follower.current(now)?;
-        // It could not take the fence, so there would be an election.
-        if report.is_disk_stalled && !window.is_zero() {
-            return None;
-        }
-        // A paused successor would hand the session straight back. Its host unpauses it if there is room.
-        if report.is_paused && member.is_paused && !window.is_zero() {
-            return None;
-        }
-        let in_step = report.lag.is_some_and(|lag| lag <= IN_STEP);
-        let connected = member.local_clients().keys().all(|client| report.hears(client));
-        let go = (in_step && connected && is_prepared)
-            || is_overdue(ctx, placement)
-            || now.since(waiting_since) > LONGEST_IN_STEP_WAIT;
-        let why = if window.is_zero() { MoveCause::Unfit } else { early_cause.unwrap_or(MoveCause::Planned) };
-        Some(go.then_some((successor, why)))
-    }
-
-    /// An unplanned move: this source cannot serve, and a hot host in range can.
-    fn unplanned(
-        &self,
-        ctx: &Context,
-        member: &Member,
-        candidates: &[(MemberId, &Follower)],
-        placement: &Placement,
-        pipeline: Option<&Pipeline>,
-    ) -> Option<(MemberId, MoveCause)> {
-        let now = ctx.now;
-        let window = |candidate: MemberId| placement.window(candidate.host(), now);
-        let lasting = candidates.iter().filter(|(candidate, _)| window(*candidate) > 2 * URGENT_WINDOW);
-
-        let serving_since = pipeline.and_then(Pipeline::serving_since);
-        // The founders all start from nothing. If the first source handed over to whichever founder finished its
-        // first turn first, every new session would end up on the fastest host.
-        let is_starting =
-            (member.consensus.is_first_term() && !member.has_dropped_a_copy) || now < self.grace_until;
-        let is_cold =
-            serving_since.is_none() && !member.copy().is_some_and(|copy| is_starting || copy.is_hot(now));
-        if is_cold || placement.window(ctx.host.id, now) < URGENT_WINDOW {
-            let is_running = |follower: &Follower| follower.current(now).is_some_and(|it| !it.is_paused);
-            let best = lasting.max_by_key(|&&(it, follower)| {
-                (self.would_serve(now, member, it, follower), is_running(follower), window(it))
-            });
-            // A hot host that is out of range can at least confirm the recovery (R2320).
-            let holds_up_recovery = is_cold
-                && !member.consensus.crew().is_confirmed()
-                && now >= member.consensus.objections_until + CATCH_UP_WITHIN;
-            let &(best, _) = best.or(candidates.first().filter(|_| holds_up_recovery))?;
-            return Some((best, MoveCause::Unfit));
-        }
-        // Its turns have stopped for its own disk, so clients cannot wait for the advised successor, or for a good moment.
-        if ctx.host.sync_times.is_behind(now) && member.consensus.is_backed_up(ctx) {
-            let would_do_better = |&&(it, follower): &&(MemberId, &Follower)| {
-                let works = |it: &Report| !it.is_disk_stalled && it.slow_disk_for.is_zero() && !it.is_paused;
-                follower.current(now).is_some_and(works) && self.would_serve(now, member, it, follower)
+        let is_ordered = matches!(placement.early_cause(ctx), Some(MoveCause::Operator | MoveCause::Draining));
+        if is_ordered || self.relief.is_some_and(Reason::must_leave) {
+            Some(advised)
+        } else if advised.is_sound {
+            self.relief.is_none_or(|it| self.may_act_on(ctx, it)).then_some(advised)
+        } else if window <= LAST_WINDOW {
+            let is_better = |it: &&Candidate| {
+                it.is_sound && it.window > WORTH_A_MOVE && !it.report.is_disk_stalled && !it.report.is_paused
             };
-            if let Some(&(best, _)) =
-                lasting.clone().filter(would_do_better).max_by_key(|(it, _)| window(*it))
-            {
-                return Some((best, placement.early_cause(ctx).unwrap_or(MoveCause::TooSlow)));
-            }
+            let best = candidates.iter().filter(is_better).max_by_key(|it| it.window);
+            best.or(advised.hears_a_client.then_some(advised))
+        } else {
+            None
         }
-        if pipeline
-            .zip(member.ledger())
-            .is_some_and(|(it, ledger)| it.unanswered_for(ledger) > LONGEST_UNANSWERED)
-        {
-            // Hosts take turns by their numbers, so that two cannot keep the session from a third.
-            let others =
-                lasting.clone().filter(|&&(it, follower)| self.would_serve(now, member, it, follower));
-            if let Some(&(next, _)) = others.min_by_key(|(it, _)| (it.host() < ctx.host.id, it.host())) {
-                return Some((next, MoveCause::Unanswered));
-            }
+    }
+}
+
+/// The candidate that would be rid of this `reason`.
+fn successor(
+    ctx: &Context,
+    member: &Member,
+    source: &Source,
+    candidates: &[Candidate],
+    reason: Reason,
+) -> Option<MemberId> {
+    let (now, consensus) = (ctx.now, &member.consensus);
+    let serving_since = source.pipeline.as_ref().and_then(Pipeline::serving_since);
+    let would_help = |it: &&Candidate| match reason {
+        Reason::BackedUp => {
+            let Report { is_disk_stalled, slow_disk_for, is_paused, .. } = *it.report;
+            it.hears_a_client && !is_disk_stalled && slow_disk_for.is_zero() && !is_paused
         }
-        let has_lasted = |since: Time| {
-            serving_since.is_some_and(|serving| now.since(since.max(serving)) > HAND_OVER_AFTER_COMPLAINT)
-        };
-        let &(reachable, _) =
-            lasting.into_iter().find(|(_, follower)| follower.unserved_since.is_some_and(has_lasted))?;
-        // A client cannot tell a source that it does not hear from one that is stuck in its turns.
-        let is_stuck = pipeline.is_some_and(|it| it.has_been_stuck(now));
-        let complaint = if is_stuck { MoveCause::TooSlow } else { MoveCause::Unheard };
-        Some((reachable, if ctx.host.draining { MoveCause::Draining } else { complaint }))
-    }
-
-    pub fn has_left_limping(&self, now: Time) -> bool {
-        self.left_limping_at.is_some_and(|at| now.since(at) < NO_RETURN_FOR)
-    }
-
-    /// Whether clients are likely to be served by this candidate.
-    fn would_serve(&self, now: Time, member: &Member, candidate: MemberId, follower: &Follower) -> bool {
-        let is_heard = |client| follower.current(now).is_some_and(|report| report.hears(client));
-        let is_avoided = self.avoided.is_some_and(|(host, until)| host == candidate.host() && now < until);
-        !is_avoided && (member.local_clients().is_empty() || member.local_clients().keys().any(is_heard))
-    }
+        Reason::Unserved | Reason::Late => (it.follower.unserved_since.zip(serving_since))
+            .is_some_and(|(since, serving)| now.since(since.max(serving)) > HAND_OVER_AFTER_COMPLAINT),
+        Reason::Limping(better) => it.id == better,
+        _ => true,
+    };
+    let able = candidates.iter().filter(|it| it.window > 2 * URGENT_WINDOW).filter(would_help);
+    let able = able.filter(|it| it.is_sound || reason.must_leave());
+    let best = match reason {
+        // Hosts take turns by their numbers, so that two cannot keep the session from a third.
+        Reason::Unanswered => able.min_by_key(|it| (it.id.host() < ctx.host.id, it.id.host())),
+        _ => able.max_by_key(|it| it.rank()),
+    };
+    // A hot host that is out of range can at least confirm the recovery (R2320).
+    let holds_up_recovery = reason == Reason::Cold
+        && !consensus.crew().is_confirmed()
+        && now >= consensus.objections_until + CATCH_UP_WITHIN;
+    Some(best.or(candidates.first().filter(|_| holds_up_recovery))?.id)
 }
