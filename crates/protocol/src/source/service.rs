@@ -161,6 +161,21 @@ impl Source {
         if service.waited == 0.0 {
             service.well_at = now;
         }
+        if std::env::var_os("DBG").is_some() && own.links > LATE {
+            eprintln!(
+                "{now:?} {:?} links {:?} best {best:?} waited {} {:?}",
+                ctx.host.id,
+                own.links,
+                service.waited,
+                voters()
+                    .map(|(_, f)| (
+                        f.current(now).is_some(),
+                        f.is_streaming(now),
+                        f.report.as_ref().map(|r| (r.lag, r.delays.to_other_voter))
+                    ))
+                    .collect::<Vec<_>>()
+            );
+        } // DEBUG
         service.better = best.filter(|it| it.2).map(|(it, ..)| it);
     }
 }

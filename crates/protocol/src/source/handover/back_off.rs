@@ -81,7 +81,8 @@ mod tests {
 
     #[test]
     fn each_futile_move_doubles_the_stay_up_to_a_limit_and_only_for_its_own_trouble() {
-        let stay = |moves, trouble| (0..).find(|s| after_futile_moves(moves).allows_move(ms(1000 * s), trouble));
+        let stay =
+            |moves, trouble| (0..).find(|s| after_futile_moves(moves).allows_move(ms(1000 * s), trouble));
         assert_eq!([0, 1, 2, 3, 4, 300].map(|it| stay(it, Slow).unwrap()), [0, 30, 60, 120, 240, 240]);
         assert_eq!(stay(3, Unheard), Some(0));
     }
@@ -89,7 +90,8 @@ mod tests {
     #[test]
     fn moves_are_forgotten_only_after_an_unbroken_calm() {
         let mut back_off = after_futile_moves(2);
-        for (now, is_present, is_free) in [(5000, true, false), (10_900, false, false), (11_000, false, true)] {
+        for (now, is_present, is_free) in [(5000, true, false), (10_900, false, false), (11_000, false, true)]
+        {
             back_off.observe(ms(now), Slow, is_present);
             assert_eq!(back_off.allows_move(ms(now), Slow), is_free, "at {now} ms");
         }

@@ -14,11 +14,9 @@ use super::{Handover, Phase};
 use crate::context::Context;
 use crate::member::Member;
 use crate::source::follower_tracker::Follower;
-use crate::source::pipeline::Pipeline;
 use crate::source::placement::Placement;
 use crate::source::service::WORTH_A_MOVE;
 use crate::source::{CATCH_UP_WITHIN, Source};
-use crate::timing::HAND_OVER_AFTER_COMPLAINT;
 use crate::wire::Report;
 use crate::{MemberId, MoveCause, Time};
 
@@ -57,8 +55,9 @@ fn candidates<'a>(now: Time, member: &Member, source: &'a Source) -> Vec<Candida
         let report = follower.current(now).filter(|it| it.crew == consensus.crew().since)?;
         // To a source that limps, every follower's log seems late.
         let seems_late = source.service.better_source() == Some(id) && follower.is_streaming(now);
-        let can_lead =
-            (follower.is_hot(now) || seems_late) && !consensus.crew().is_joint() && consensus.can_fence_with(id);
+        let can_lead = (follower.is_hot(now) || seems_late)
+            && !consensus.crew().is_joint()
+            && consensus.can_fence_with(id);
         let hears_a_client = clients.is_empty() || clients.keys().any(|it| report.hears(it));
         let is_sound = hears_a_client && !report.has_fled && !source.service.limps(id);
         let window = source.placement.window(id.host(), now);
@@ -103,13 +102,14 @@ impl Handover {
         let about_to_stop_since = about_to_stop_since.unwrap_or(now);
         let verdict = match planned {
             Some(_) if !consensus.is_ready_to_fence() && now < about_to_stop_since + LONGEST_SYNC_WAIT => {
-                self.phase = Phase::Waiting { possible_since, about_to_stop_since: Some(about_to_stop_since) };
+                self.phase =
+                    Phase::Waiting { possible_since, about_to_stop_since: Some(about_to_stop_since) };
                 return ctx.sync_within(Duration::ZERO);
             }
             Some(it) if source.is_out_of_range(ctx) => Some((it.id, None, MoveCause::Unfit)),
             Some(it) => Some((it.id, self.relief, placement.early_cause(ctx).unwrap_or(MoveCause::Planned))),
             None => self.urgent_reasons(ctx, member, source).into_iter().find_map(|reason| {
-                let to = successor(ctx, member, source, &candidates, reason)?;
+                let to = self.successor_for(ctx, member, &candidates, reason)?;
                 self.may_act_on(ctx, reason).then(|| (to, Some(reason), reason.cause(ctx, source)))
             }),
         };
@@ -152,7 +152,8 @@ impl Handover {
         if advised.window.is_zero() || report.is_disk_stalled || (report.is_paused && member.is_paused) {
             return None;
         }
-        let is_ordered = matches!(placement.early_cause(ctx), Some(MoveCause::Operator | MoveCause::Draining));
+        let is_ordered =
+            matches!(placement.early_cause(ctx), Some(MoveCause::Operator | MoveCause::Draining));
         if is_ordered || self.relief.is_some_and(Reason::must_leave) {
             Some(advised)
         } else if advised.is_sound {
@@ -167,38 +168,36 @@ impl Handover {
             None
         }
     }
-}
 
-/// The candidate that would be rid of this `reason`.
-fn successor(
-    ctx: &Context,
-    member: &Member,
-    source: &Source,
-    candidates: &[Candidate],
-    reason: Reason,
-) -> Option<MemberId> {
-    let (now, consensus) = (ctx.now, &member.consensus);
-    let serving_since = source.pipeline.as_ref().and_then(Pipeline::serving_since);
-    let would_help = |it: &&Candidate| match reason {
-        Reason::BackedUp => {
-            let Report { is_disk_stalled, slow_disk_for, is_paused, .. } = *it.report;
-            it.hears_a_client && !is_disk_stalled && slow_disk_for.is_zero() && !is_paused
-        }
-        Reason::Unserved | Reason::Late => (it.follower.unserved_since.zip(serving_since))
-            .is_some_and(|(since, serving)| now.since(since.max(serving)) > HAND_OVER_AFTER_COMPLAINT),
-        Reason::Limping(better) => it.id == better,
-        _ => true,
-    };
-    let able = candidates.iter().filter(|it| it.window > 2 * URGENT_WINDOW).filter(would_help);
-    let able = able.filter(|it| it.is_sound || reason.must_leave());
-    let best = match reason {
-        // Hosts take turns by their numbers, so that two cannot keep the session from a third.
-        Reason::Unanswered => able.min_by_key(|it| (it.id.host() < ctx.host.id, it.id.host())),
-        _ => able.max_by_key(|it| it.rank()),
-    };
-    // A hot host that is out of range can at least confirm the recovery (R2320).
-    let holds_up_recovery = reason == Reason::Cold
-        && !consensus.crew().is_confirmed()
-        && now >= consensus.objections_until + CATCH_UP_WITHIN;
-    Some(best.or(candidates.first().filter(|_| holds_up_recovery))?.id)
+    /// The candidate that would be rid of this `reason`.
+    fn successor_for(
+        &self,
+        ctx: &Context,
+        member: &Member,
+        candidates: &[Candidate],
+        reason: Reason,
+    ) -> Option<MemberId> {
+        let (now, consensus) = (ctx.now, &member.consensus);
+        let would_help = |it: &&Candidate| match reason {
+            Reason::BackedUp => {
+                let Report { is_disk_stalled, slow_disk_for, is_paused, .. } = *it.report;
+                it.hears_a_client && !is_disk_stalled && slow_disk_for.is_zero() && !is_paused
+            }
+            Reason::Unserved | Reason::Late => self.complaints.have_lasted_at(now, it.follower),
+            Reason::Limping(better) => it.id == better,
+            _ => true,
+        };
+        let able = candidates.iter().filter(|it| it.window > 2 * URGENT_WINDOW).filter(would_help);
+        let able = able.filter(|it| it.is_sound || reason.must_leave());
+        let best = match reason {
+            // Hosts take turns by their numbers, so that two cannot keep the session from a third.
+            Reason::Unanswered => able.min_by_key(|it| (it.id.host() < ctx.host.id, it.id.host())),
+            _ => able.max_by_key(|it| it.rank()),
+        };
+        // A hot host that is out of range can at least confirm the recovery (R2320).
+        let holds_up_recovery = reason == Reason::Cold
+            && !consensus.crew().is_confirmed()
+            && now >= consensus.objections_until + CATCH_UP_WITHIN;
+        Some(best.or(candidates.first().filter(|_| holds_up_recovery))?.id)
+    }
 }

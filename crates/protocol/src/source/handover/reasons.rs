@@ -8,8 +8,7 @@ use crate::context::Context;
 use crate::member::Member;
 use crate::source::Source;
 use crate::source::load::Load;
-use crate::source::pipeline::Pipeline;
-use crate::timing::{COMPLAIN_AFTER, HAND_OVER_AFTER_COMPLAINT, REPORT_LIFE};
+use crate::timing::{COMPLAIN_AFTER, HAND_OVER_AFTER_COMPLAINT};
 use crate::{Exclusion, MemberId, MoveCause};
 
 /// With this little of its window left, the source takes any hot host that stays longer.
@@ -77,25 +76,33 @@ impl Reason {
 
 impl Source {
     fn unanswered_for(&self, member: &Member) -> Duration {
-        self.pipeline.as_ref().zip(member.ledger()).map_or(Duration::ZERO, |(it, ledger)| it.unanswered_for(ledger))
+        self.pipeline
+            .as_ref()
+            .zip(member.ledger())
+            .map_or(Duration::ZERO, |(it, ledger)| it.unanswered_for(ledger))
     }
 }
 
 impl Handover {
     /// Call it at each review. It notes which troubles the source has. For those that call for a host with more room, it
     /// has the sky asked for one, which may first need a base.
-    pub(in crate::source) fn observe(&mut self, ctx: &mut Context, member: &Member, source: &mut Source, load: Load) {
+    pub(in crate::source) fn observe(
+        &mut self,
+        ctx: &mut Context,
+        member: &Member,
+        source: &mut Source,
+        load: Load,
+    ) {
         let (now, pipeline) = (ctx.now, source.pipeline.as_ref());
-        self.complaints.observe(now, member, &source.tracker);
-        let complaint = source.tracker.iter().filter_map(|(_, it)| it.current(now).and(it.unserved_since)).min();
-        if complaint.zip(pipeline.and_then(Pipeline::serving_since)).is_some_and(|(it, at)| it < at + REPORT_LIFE) {
+        self.complaints.observe(ctx, member, source);
+        if self.complaints.any_inherited() {
             self.back_off.inherit(Trouble::Unheard);
         }
         // A successor takes seconds to find that it is saturated or starved too, so the first signs count.
         let is_slow = source.service.better_source().is_some()
             || pipeline.is_some_and(|it| it.backlog(member).is_some())
             || source.jobs.are_starved;
-        self.back_off.observe(now, Trouble::Unheard, complaint.is_some());
+        self.back_off.observe(now, Trouble::Unheard, self.complaints.any());
         self.back_off.observe(now, Trouble::Slow, is_slow);
         self.back_off.observe(now, Trouble::Unanswered, !source.unanswered_for(member).is_zero());
 
@@ -137,8 +144,9 @@ impl Handover {
         let reasons = [
             is_backed_up.then_some(Reason::BackedUp),
             (source.unanswered_for(member) > LONGEST_UNANSWERED).then_some(Reason::Unanswered),
-            (self.complaints.stuck_for(now) > explained.max(HAND_OVER_AFTER_COMPLAINT)).then_some(Reason::Unserved),
-            source.tracker.iter().any(|(_, it)| it.unserved_since.is_some()).then_some(Reason::Late),
+            (self.complaints.stuck_for(now) > explained.max(HAND_OVER_AFTER_COMPLAINT))
+                .then_some(Reason::Unserved),
+            self.complaints.any().then_some(Reason::Late),
             source.service.better_source().map(Reason::Limping),
         ];
         reasons.into_iter().flatten().collect()
