@@ -74,8 +74,8 @@ pub(super) struct Service {
     well_at: Time,
     /// The follower that gained most when any last did.
     better: Option<MemberId>,
-    /// The followers whose stalls or links are far worse than this host's.
-    limping: Vec<MemberId>,
+    /// The followers that have reported, and whose stalls and links are not far worse than this host's.
+    steady: Vec<MemberId>,
     pings_until: Time,
 }
 
@@ -86,7 +86,7 @@ impl Service {
     }
 
     pub fn limps(&self, follower: MemberId) -> bool {
-        self.limping.contains(&follower)
+        !self.steady.contains(&follower)
     }
 
     /// From here, slow links of its own look like everyone's.
@@ -133,7 +133,9 @@ impl Source {
                 links: lateness((it, follower))?.min(to_other.unwrap_or(Duration::MAX)),
             };
             // Only a report that was asked for since can show that it has not met the same trouble.
-            let is_news = report.echo > self.service.well_at;
+            // While a queue fills, each round trip takes longer than the last, so no second one is waited for.
+            let has_quicker_links = own.links > 2 * theirs.links + PATIENCE / 2;
+            let is_news = report.echo > self.service.well_at || has_quicker_links;
             let could_serve = self.placement.window(it.host(), now) > WORTH_A_MOVE
                 && !self.placement.is_excluded(it.host())
                 && !report.has_fled
@@ -150,8 +152,9 @@ impl Source {
             stutters || stall.max(lateness((it, follower))) > Some(usual + LIMPING_FOLLOWER)
         };
 
+        let steady = self.tracker.iter().filter(|it| it.1.report.is_some() && !limps(it));
         let service = &mut self.service;
-        service.limping = voters().filter(limps).map(|(it, _)| it).collect();
+        service.steady = steady.map(|(it, _)| it).collect();
         if own.links > LATE {
             service.pings_until = now + PINGS_FOR;
         }
@@ -161,21 +164,6 @@ impl Source {
         if service.waited == 0.0 {
             service.well_at = now;
         }
-        if std::env::var_os("DBG").is_some() && own.links > LATE {
-            eprintln!(
-                "{now:?} {:?} links {:?} best {best:?} waited {} {:?}",
-                ctx.host.id,
-                own.links,
-                service.waited,
-                voters()
-                    .map(|(_, f)| (
-                        f.current(now).is_some(),
-                        f.is_streaming(now),
-                        f.report.as_ref().map(|r| (r.lag, r.delays.to_other_voter))
-                    ))
-                    .collect::<Vec<_>>()
-            );
-        } // DEBUG
         service.better = best.filter(|it| it.2).map(|(it, ..)| it);
     }
 }
