@@ -6,7 +6,7 @@ use super::pipeline::Pipeline;
 use super::{Source, upgrade};
 use crate::context::Context;
 use crate::member::{Member, Projection};
-use crate::timing::FIRST_TURN_RETRY;
+use crate::timing::{FIRST_TURN_RETRY, HELLO_LIFE};
 use crate::wire::{CallNews, Inputs};
 use crate::{ClientId, Event, HostId, Note, Notice, Ran, Seq, ServiceAnswer, Term, Time, Usage};
 
@@ -51,8 +51,23 @@ impl Source {
         inputs: Inputs,
     ) -> Option<Inputs> {
         let Some(pipeline) = &mut self.pipeline else { return Some(inputs) };
-        pipeline.on_inputs(now, member, client, inputs);
+        if pipeline.has_channel(client) {
+            pipeline.on_inputs(now, member, client, inputs);
+        } else if member.ledger().is_some_and(|it| it.clients.get(client).is_some()) {
+            self.ahead_of_hellos.insert(client, (now, inputs));
+        }
         None
+    }
+
+    /// Call it after hellos have been answered. An input that takes seconds to cross its link holds up the hellos behind
+    /// it, so its client counts as away when it arrives. So would each repeat.
+    pub(super) fn take_inputs_ahead_of_hellos(&mut self, now: Time, member: &Member) {
+        self.ahead_of_hellos.retain(|_, (at, _)| now.since(*at) < HELLO_LIFE);
+        let Some(pipeline) = &mut self.pipeline else { return };
+        let admitted = self.ahead_of_hellos.extract_if(.., |&client, _| pipeline.has_channel(client));
+        for (client, (_, inputs)) in Vec::from_iter(admitted) {
+            pipeline.on_inputs(now, member, client, inputs);
+        }
     }
 
     pub fn on_answer(&mut self, now: Time, answer: ServiceAnswer) {

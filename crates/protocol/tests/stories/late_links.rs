@@ -5,7 +5,7 @@ use statite_protocol::Notice;
 use crate::stage::Stage;
 
 /// The hosts that have taken over since the first, by a fence or an election.
-fn moves(stage: &Stage) -> Vec<usize> {
+pub fn moves(stage: &Stage) -> Vec<usize> {
     stage.notices.iter().filter(|it| matches!(it.1, Notice::TookOver { .. })).map(|it| it.0).skip(1).collect()
 }
 
@@ -27,8 +27,8 @@ fn a_client_that_is_late_to_every_host_soon_stops_moving_its_session() {
             stage.run(25_000);
             (moves(&stage), stage.acknowledged)
         });
-        eprintln!("ALL {lag}: {moved:?} {served} {served_in_place}");
-        assert!(moved.len() <= 4, "{lag} ms late, it moved to {moved:?}");
+        println!("{lag} ms late: it moved to {moved:?} and served {served}, or {served_in_place} in place");
+        assert!(moved.len() <= 3, "{lag} ms late, it moved to {moved:?}");
         assert!(
             10 * served >= 7 * served_in_place,
             "{lag} ms late: {served} served, or {served_in_place} in place"
@@ -47,7 +47,6 @@ fn a_source_whose_ground_link_is_late_is_left_once_and_nobody_is_refused() {
                 stage.ground_links.lag[0] = ways.map(|it| it * lag)
             });
             let story = format!("{delay:?} {ways:?}: {:?}, a wait of {} ms", moves(&stage), stage.worst_wait);
-            eprintln!("SRC {story} {}", stage.refusals.len());
             assert!(stage.refusals.is_empty() && stage.worst_wait < 2000, "{story}");
             assert!(moves(&stage).len() <= 1, "{story}");
         }
@@ -99,8 +98,31 @@ fn a_queue_that_fills_between_the_source_and_its_crew_gets_nobody_refused() {
             stage.client_idle = false;
             run_late(&mut stage, 5000, delay, |stage, lag| stage.mesh.lag_at[0] = lag);
             let story = format!("{delay:?} {phase}: {:?}, a wait of {} ms", moves(&stage), stage.worst_wait);
-            eprintln!("MESH {story} {}", stage.refusals.len());
-            // DEBUG assert!(stage.refusals.is_empty() && stage.worst_wait < 1400, "{story}");
+            let limit = if delay.0 < delay.1 { 1000 } else { 2000 };
+            assert!(stage.refusals.is_empty() && stage.worst_wait < limit, "{story}");
         }
     }
+}
+
+/// T2473. The complaint is withdrawn only a round trip after the first turn.
+#[test]
+fn a_complaint_from_before_a_slow_start_moves_nothing() {
+    let mut stage = Stage::founded();
+    stage.ground_links.lag = [[250; 2]; 6];
+    for is_compiling in [true, false] {
+        stage.hosts.iter_mut().for_each(|host| host.copy_stalled = is_compiling);
+        stage.run(3000);
+    }
+    stage.expect_service();
+    assert_eq!(moves(&stage), [0; 0]);
+}
+
+#[test]
+fn nor_does_one_from_before_the_source_rose() {
+    let mut stage = Stage::serving();
+    stage.out_of_range = vec![0, 1, 2, 3, 4, 5];
+    stage.run(3000);
+    stage.out_of_range.clear();
+    stage.run(3000);
+    assert_eq!((moves(&stage), stage.is_refused()), (vec![], false));
 }

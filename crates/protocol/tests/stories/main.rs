@@ -32,6 +32,7 @@ mod keyed_calls;
 mod last_turn;
 mod late_links;
 mod late_reports;
+mod lateness_sweep;
 mod lease;
 mod limping;
 mod live_data;
