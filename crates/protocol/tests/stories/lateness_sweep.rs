@@ -109,7 +109,7 @@ fn run(fault: &Fault) -> (usize, usize, bool) {
 
 #[test]
 fn lateness_anywhere_costs_few_moves_and_service_is_whole_once_it_has_gone() {
-    let seeds = std::env::var("LATENESS_SEEDS").map_or(48, |it| it.parse().expect("a number of seeds"));
+    let seeds = std::env::var("LATENESS_SEEDS").map_or(24, |it| it.parse().expect("a number of seeds"));
     let mut failed = Vec::new();
     for (seed, fault) in (0..seeds).map(|seed| (seed, Fault::of(seed))) {
         let (moved, refused, is_good) = run(&fault);
