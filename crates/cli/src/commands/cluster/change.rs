@@ -9,6 +9,7 @@ use serde_json::json;
 use statite_admin::{Operator, OperatorError, stranded};
 use statite_cluster::{Cluster, ClusterFile, Configuration, LayoutOrigin, Quorum, Signed, replace_file};
 use statite_net::{Authority, ClusterKey, Plane, ProcessId, Rejection};
+use statite_sky::SiteName;
 
 use super::difference::differences;
 use super::layout_change::{LayoutChange, RIVAL};
@@ -39,6 +40,8 @@ pub struct Change<'a> {
     pub layout_change: LayoutChange,
     /// For a retirement without a majority, which gives up on the hosts that are silent.
     pub drops_former_hosts: bool,
+    /// For a change that is safe only as it was checked. In the cluster file, any later command would deliver it.
+    pub is_saved_only_if_taken: bool,
 }
 
 /// Who has the new version.
@@ -75,17 +78,18 @@ impl<'a> Change<'a> {
             to_record: None,
             layout_change: LayoutChange::default(),
             drops_former_hosts: false,
+            is_saved_only_if_taken: false,
         })
     }
 
     /// For a change of whom the cluster trusts. A version that was signed while no host answered may have come from an old
-    /// file, and this change would put it in force unchecked. So the hosts' sky and addresses are signed over it first.
+    /// file, and this change would put it in force unchecked. So the hosts' layout is signed over it first.
     pub fn begin_with_layout_kept(out: &'a OperatorArgs, key: Option<&Path>) -> Result<Self> {
         Self::begin_keeping_layout(out, key, false, |_, _| true)
     }
 
     /// For delivering a file that has no edits. If it has revocations or keys that the hosts lack, it is from such a
-    /// change, and its sky and addresses were only carried along.
+    /// change, and its layout was only carried along.
     pub fn begin_delivery(out: &'a OperatorArgs, key: Option<&Path>, force: bool) -> Result<Self> {
         Self::begin_keeping_layout(out, key, force, |own, theirs| {
             let mut revoked = theirs.revoked.clone();
@@ -124,7 +128,7 @@ impl<'a> Change<'a> {
         let now = theirs.sky_time(Instant::now());
         let strands =
             !stranded(under_theirs.as_ref().unwrap_or(&survey), &theirs, operator.cluster(), now).is_empty();
-        let (own, ClusterFile { sky, book, .. }) = (operator.cluster(), ClusterFile::clone(&theirs.file));
+        let own = operator.cluster();
         let [own_origin, their_origin] =
             [own, &theirs].map(|it| it.configuration.layout_origin().map(LayoutOrigin::numbers));
         let are_some_silent = survey.answering().count() < survey.hosts.len();
@@ -162,12 +166,12 @@ impl<'a> Change<'a> {
             change.operator.use_cluster(theirs);
             change.amend(|file| _ = file.revoked.extend(&revoked))?;
         } else if keeps_theirs {
-            out.say("The cluster file has a version that no host has. The hosts' sky and addresses are kept");
+            out.say("The cluster file has a version that no host has. The hosts' sky, addresses, services and apps are kept");
             // This counts as a change of layout, so it must not overtake another operator's either.
             let from = own.configuration.layout_origin().filter(|_| !own.file.has_layout_of(&theirs.file));
             change.replaced = from;
             change.layout_change.answering = change.operator.answering_with_removed(&survey);
-            change.amend(|file| (file.sky, file.book) = (sky.clone(), book.clone()))?;
+            change.amend(|file| *file = file.with_layout_of(&theirs.file))?;
             change.replaced = None;
         }
         Ok(change)
@@ -295,21 +299,19 @@ impl<'a> Change<'a> {
         old.learn(std::slice::from_ref(&signed)).into_diagnostic()?;
         let path = self.out.cluster_path();
         let unchanged = fs::read(path).into_diagnostic()?;
-        if self.updates_cluster_file {
-            let sign = |kept| {
-                Signed::with_quorum(
-                    &kept,
-                    self.local.layout_origin_for(&kept),
-                    &self.local.quorum(),
-                    &self.key,
-                )
-            };
-            kept.map_or_else(|| signed.clone(), sign).save(path, &old.file).into_diagnostic()?;
-            self.local = Configuration::load(path).into_diagnostic()?;
+        let sign = |kept| {
+            Signed::with_quorum(&kept, self.local.layout_origin_for(&kept), &self.local.quorum(), &self.key)
+        };
+        let kept = kept.map_or_else(|| signed.clone(), sign);
+        if !self.is_saved_only_if_taken {
+            self.save(&kept, &old.file)?;
         }
 
         let new = old.newest();
         let mut told = self.publish_change(&old, &new);
+        if self.is_saved_only_if_taken && !takers(&told).is_empty() {
+            self.save(&kept, &old.file)?;
+        }
         let (declined, doubt) = (declining(&told), self.conclude(&new.configuration, &quorum, &told));
         if !declined.is_empty() {
             if told.iter().all(|(_, result)| result.is_err()) {
@@ -344,6 +346,14 @@ impl<'a> Change<'a> {
             );
         }
         Ok(outcome)
+    }
+
+    fn save(&mut self, signed: &Signed, local_settings: &ClusterFile) -> Result<()> {
+        if self.updates_cluster_file {
+            signed.save(self.out.cluster_path(), local_settings).into_diagnostic()?;
+            self.local = Configuration::load(self.out.cluster_path()).into_diagnostic()?;
+        }
+        Ok(())
     }
 
     /// Sends it to the old addresses first, so that removed hosts get it too. A host that has moved may be at either
@@ -478,6 +488,21 @@ impl Outcome {
             self.problems.push(format!(
                 "it is not confirmed: only a bare majority of the hosts has it, and these stations do not show it: {}. Run \
                  the command again when they or one more host answers",
+                list(lacking)
+            ));
+        }
+    }
+
+    /// For a revoked client. Its crew may be among the silent hosts, which then hear of it from the site's stations.
+    pub fn require_a_station(&mut self, operator: &mut Operator, site: Option<SiteName>) {
+        if self.is_success()
+            && !(self.silent.is_empty() && self.host_faults.is_empty())
+            && let lacking = operator.sites_lacking_configuration(site)
+            && !lacking.is_empty()
+        {
+            self.problems.push(format!(
+                "it is not confirmed: the session may be on hosts that lack it, and no station of {} has it. Run the \
+                 command again when they or a station answer",
                 list(lacking)
             ));
         }
