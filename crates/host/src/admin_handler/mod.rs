@@ -78,7 +78,7 @@ impl AdminHandler {
         operator: Peer,
         bytes: &Bytes,
         endpoint: &mut Endpoint,
-        operate: impl FnOnce(Request) -> Response,
+        mut operate: impl FnMut(Request) -> Response,
     ) -> Option<Reply> {
         let call = (bytes.len() <= LARGEST_QUICK_CALL).then(|| wire::decode(bytes).ok()).flatten();
         Some(match call {
@@ -102,6 +102,9 @@ impl AdminHandler {
                 return stations::pass_call(endpoint, operator, station, call);
             }
             Some(Call::Node(request)) => Reply::Node(operate(request)),
+            Some(Call::IfRunning { session, version, request }) => {
+                Reply::Node(statite_admin::operate_if_running(session, version, request, operate))
+            }
             _ if self.worker.backlog() >= MOST_WAITING => {
                 Reply::Refused("the host is busy; try again".into())
             }
@@ -184,6 +187,7 @@ impl AdminWorker {
         let Self { log, bundles, .. } = self;
         Ok(match call {
             Call::Node(_)
+            | Call::IfRunning { .. }
             | Call::HostInfo
             | Call::Certificates
             | Call::ConnectedStations
