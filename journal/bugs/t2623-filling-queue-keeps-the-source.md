@@ -8,7 +8,7 @@ The source stretches its election timeout to fit its round trips, so nobody repl
 While that queue fills, each round trip ends 2.8 times as long after the fault as it began. A trace in virtual time showed that the source knew all that it needed after 0.7 s, and then waited for the third.
 
 ## Fix
-A follower times its link to the other voter unasked, when a directive is 25 ms later than the last. The source waits for no further report once its own links are later than twice theirs, by 120 ms.
+A follower that hears clients times its link to the other voter unasked, when a directive is 25 ms later than the last. The source waits for no further report once its own links are later than twice theirs, by 120 ms.
 
 | Delay, and its rise | Longest wait before, over 8 phases | Refused | After | Refused |
 |---|---|---|---|---|
