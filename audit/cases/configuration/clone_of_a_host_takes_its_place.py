@@ -6,7 +6,13 @@ Its connections must not replace the listed host's.
 
 import time
 
-from harness import Cluster, apps, case, demand, machine, say
+from harness import Cluster, apps, case, demand, machine, say, wait
+
+
+def start_clone(cluster, host):
+    text = (cluster.directory / f"host-{host}.toml").read_text().replace(f"data/{host}/", "data/clone/")
+    (cluster.directory / "clone.toml").write_text(text.replace(cluster.address(host)[0], f"127.{cluster.net}.0.77"))
+    machine.spawn([machine.statite(), "host", cluster.directory / "clone.toml"], cluster.directory / "clone.log")
 
 
 def beside(has_clone):
@@ -17,9 +23,7 @@ def beside(has_clone):
     # A host that dials within a second of a connection is taken to have dialled at the same time.
     time.sleep(3)
     if has_clone:
-        text = (cluster.directory / f"host-{host}.toml").read_text().replace(f"data/{host}/", "data/clone/")
-        (cluster.directory / "clone.toml").write_text(text.replace(cluster.address(host)[0], f"127.{cluster.net}.0.77"))
-        machine.spawn([machine.statite(), "host", cluster.directory / "clone.toml"], cluster.directory / "clone.log")
+        start_clone(cluster, host)
     time.sleep(15)
     client.stream(0)
     client.must_be_served(apps.note("b"))
@@ -42,3 +46,21 @@ def with_a_clone():
 @case("O1803", seconds=25)
 def control():
     beside(has_clone=False)
+
+
+@case("O1803", seconds=25)
+def while_the_listed_host_is_out_of_reach():
+    """Its peers cannot tell that it is only frozen. Were the clone let in, one host would have two disks that vote."""
+    cluster = Cluster()
+    session, client = cluster.serve("notes", apps.notes())
+    host = (client.source + 1) % 3
+    cluster.freeze(host)
+    start_clone(cluster, host)
+    client.stream(50, apps.note("a"))
+    is_refused = wait(lambda: "other hosts refuse this one" in (cluster.directory / "clone.log").read_text(), 15)
+    demand(is_refused, "the clone was taken for the host")
+    demand(not list((cluster.directory / "data/clone").rglob("*.base")), "the clone was given the session")
+    client.stream(0)
+    cluster.thaw(host)
+    client.must_be_served(apps.note("b"))
+    demand(wait(lambda: host in cluster.with_a_base(session), 30, 0.3), "the listed host does not get its place back")

@@ -112,6 +112,8 @@ pub enum Call {
     PutAssetPart(Bytes),
     /// Has the host compile a bundle that it holds. Answered at once, with `IsPrepared`.
     PrepareBundle([u8; 32]),
+    /// As `PutConfiguration`, and the host is then no longer [in doubt](HostInfo::is_in_doubt). Since version 7.
+    GiveUpSilentHosts(Vec<Signed>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,7 +164,7 @@ pub struct HostInfo {
     pub stamp: Stamp,
     /// It started with an empty disk, and does not count towards a majority yet.
     pub is_catching_up: bool,
-    /// It may have lost a change that it had confirmed, and have caught up from an old disk.
+    /// It may lack a change that it had confirmed: it may be on an old disk, or have caught up from one.
     pub is_in_doubt: bool,
     /// From the last `RecordConfirmation`.
     pub confirmed_layout: Option<LayoutOrigin>,

@@ -6,9 +6,9 @@ use std::time::Duration;
 use statite_cluster::{
     Cluster, ClusterFile, Configuration, Heard, LayoutOrigin, Quorum, Signed, Stamp, TooFew,
 };
-use statite_net::{CellId, Certificate, Endpoint, HostAddress, ProcessId, StationId};
+use statite_net::{CellId, Certificate, Endpoint, HostAddress, HostId, ProcessId, StationId};
 
-use statite_protocol::SiteName;
+use statite_protocol::{ProtocolVersion, SiteName};
 
 use super::{
     Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, StationInfo, Survey, done,
@@ -121,6 +121,42 @@ impl Operator {
         if !self.may_lack_a_change(hosts) {
             return Vec::new();
         }
+        let missing = self.await_stations_beside(hosts);
+        // Hosts that had only just restarted may have compared with their peers meanwhile.
+        self.ask_those_in_doubt(hosts);
+        if self.may_lack_a_change(hosts) { missing } else { Vec::new() }
+    }
+
+    /// The silent hosts that may be the only ones with a confirmed change, if those of `hosts` that have restarted are on
+    /// old disks.
+    pub fn hosts_missing_beside(&mut self, hosts: &[ProcessId]) -> BTreeSet<HostId> {
+        let missing = |it: &Self| it.quorum().awaited_beside(&Heard::of(hosts, &it.in_doubt));
+        self.within(CATCHING_UP_TIME, |operator| {
+            operator.ask_those_in_doubt(hosts);
+            missing(operator).is_empty().then_some(())
+        });
+        missing(self)
+    }
+
+    /// Ends the doubt of `hosts`. The operator must have learnt what a majority and the stations have.
+    pub fn give_up_silent_hosts(&mut self, hosts: &[ProcessId]) {
+        let mut in_doubt = self.ask_those_in_doubt(hosts);
+        in_doubt.retain(|(_, info)| info.build.protocol.newest >= ProtocolVersion::SEVEN.0);
+        let hosts = Vec::from_iter(in_doubt.into_iter().map(|(host, _)| host));
+        self.tell_each(&hosts, &Call::GiveUpSilentHosts(self.cluster.configuration.offer()));
+    }
+
+    /// Returns those that answer, and are still in doubt.
+    fn ask_those_in_doubt(&mut self, hosts: &[ProcessId]) -> Vec<(ProcessId, HostInfo)> {
+        let is_asked = |it: &ProcessId| it.cell.is_first() && self.in_doubt.contains(&it.host);
+        let asked = Vec::from_iter(hosts.iter().copied().filter(is_asked));
+        let answers = asked.iter().zip(self.info_of(&asked)).filter_map(|(&it, info)| Some((it, info.ok()?)));
+        let (in_doubt, sure): (Vec<_>, Vec<_>) = answers.partition(|(_, info)| info.is_in_doubt);
+        sure.iter().for_each(|(it, _)| _ = self.in_doubt.remove(&it.host));
+        in_doubt
+    }
+
+    fn await_stations_beside(&mut self, hosts: &[ProcessId]) -> Vec<StationId> {
         let Cluster { file, sky, .. } = &self.cluster;
         let stations = Vec::from_iter(file.stations());
         // No silent host has what a station has lost, so there is nothing to wait for but the stations that are left.

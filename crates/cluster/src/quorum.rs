@@ -29,8 +29,8 @@ pub struct Quorum {
     has_new_stations: bool,
 }
 
-/// Hosts whose configuration has been seen. One that has lost its disk is *in doubt*: it may have caught up from an old
-/// disk, so it is no second witness beside that.
+/// Hosts whose configuration has been seen. One that is *in doubt* may lack a change that it has confirmed: it has
+/// restarted, perhaps on an old disk, or has lost its disk and may have caught up from an old one.
 #[derive(Clone, Debug, Default)]
 pub struct Heard {
     is_sure: BTreeMap<HostId, bool>,
@@ -55,8 +55,9 @@ impl Heard {
         self.is_sure.contains_key(&host)
     }
 
-    fn overlap_twice(&self, hosts: &Hosts) -> bool {
-        hosts.keys().filter(|it| self.is_sure_of(**it)).count() > hosts.len().div_ceil(2)
+    /// How many that are not in doubt belong to every majority of `hosts`.
+    fn overlap(&self, hosts: &Hosts) -> usize {
+        (hosts.keys().filter(|it| self.is_sure_of(**it)).count() + 1).saturating_sub(hosts.len().div_ceil(2))
     }
 }
 
@@ -127,13 +128,25 @@ impl Quorum {
     /// disk. They overlap every majority twice, or lack only `revoked` hosts, which can pass nothing on.
     pub fn needs_no_other_host(&self, heard: &Heard, revoked: &BTreeSet<HostId>) -> bool {
         [&self.current].into_iter().chain(&self.former).all(|hosts| {
-            heard.overlap_twice(hosts) || hosts.keys().all(|it| heard.has(*it) || revoked.contains(it))
+            heard.overlap(hosts) >= 2 || hosts.keys().all(|it| heard.has(*it) || revoked.contains(it))
         })
     }
 
     /// Whether `heard` have every confirmed change, even if one is on an old disk.
     pub fn needs_nobody_else(&self, heard: &Heard) -> bool {
-        [&self.current].into_iter().chain(&self.former).all(|hosts| heard.overlap_twice(hosts))
+        [&self.current].into_iter().chain(&self.former).all(|hosts| heard.overlap(hosts) >= 2)
+    }
+
+    /// The hosts that `heard` lack, and that may be the only ones with a confirmed change if all who are in doubt are on
+    /// old disks. There are none if every majority includes one of `heard` that is not in doubt.
+    pub fn awaited_beside(&self, heard: &Heard) -> BTreeSet<HostId> {
+        let unmet = [&self.current].into_iter().chain(&self.former).filter(|it| heard.overlap(it) == 0);
+        unmet.flat_map(Hosts::keys).copied().filter(|it| !heard.has(*it)).collect()
+    }
+
+    /// Whether every majority includes one of `heard` that is not in doubt.
+    pub fn is_vouched_for_by(&self, heard: &Heard) -> bool {
+        [&self.current].into_iter().chain(&self.former).all(|hosts| heard.overlap(hosts) >= 1)
     }
 
     /// Whether `host` has every confirmed change that any other still has, given all that `peers` have. Each comes with
@@ -259,6 +272,17 @@ mod tests {
             [verdicts(3, 3), verdicts(5, 4), verdicts(5, 5)],
             [(false, true), (false, false), (true, true)]
         );
+    }
+
+    #[test]
+    fn silent_hosts_are_awaited_unless_half_of_the_hosts_are_not_in_doubt() {
+        let awaited = |hosts: u32, present: u32, in_doubt: u32| {
+            let [all, some] = [hosts, present].map(|count| book(&Vec::from_iter(0..count)));
+            let heard = Heard::of(&some.processes(), &(0..in_doubt).map(HostId).collect());
+            Vec::from_iter(Quorum::of(&all).awaited_beside(&heard).into_iter().map(|it| it.0))
+        };
+        assert_eq!([awaited(3, 2, 0), awaited(3, 3, 3), awaited(4, 3, 1), awaited(5, 4, 1)], [[]; 4]);
+        assert_eq!([awaited(3, 2, 1), awaited(4, 3, 2), awaited(5, 4, 2)], [[2], [3], [4]]);
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub enum Rejection {
     #[error("speaks protocol version {theirs}, and this build speaks {ours}; upgrade the older of the two")]
     Version { theirs: String, ours: Versions },
     #[error(
-        "refuses this process, because another with its credential is at the address in the cluster file"
+        "refuses this process, because another with its credential, or nobody, answers at its address in the cluster file"
     )]
     Duplicate,
     #[error(

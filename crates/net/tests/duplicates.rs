@@ -53,12 +53,15 @@ fn a_second_process_is_refused_and_the_listed_one_keeps_its_connection() {
 }
 
 #[test]
-fn a_second_process_that_came_first_is_refused_once_the_listed_one_runs() {
+fn a_second_process_that_came_first_is_refused_before_and_after_the_listed_one_runs() {
     let world = World::new();
     let (mut a, mut clone) = (world.a(), world.b(own_address(), world.target));
-    run([&mut a, &mut clone], |[a, clone]| say(clone, a, b"alone"));
+    run([&mut a, &mut clone], |[a, clone]| say(clone, a, b"alone") || is_refused(clone));
+    assert!(is_refused(&clone) && a.datagrams().is_empty());
+    clone.events.clear();
     let mut listed = world.b(world.listed, world.target);
-    run([&mut a, &mut listed, &mut clone], |[_, _, clone]| is_refused(clone));
+    run([&mut a, &mut listed, &mut clone], |[a, _, clone]| say(clone, a, b"beside") || is_refused(clone));
+    assert!(is_refused(&clone) && a.datagrams().is_empty());
     run([&mut a, &mut listed, &mut clone], |[a, listed, _]| {
         let _ = a.endpoint.send_datagram(B, b"entry");
         !listed.datagrams().is_empty()

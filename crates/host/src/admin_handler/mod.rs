@@ -210,6 +210,10 @@ impl AdminWorker {
                 self.configurator.record_confirmation(layout, &offer).map_err(|error| error.to_string())?;
                 Reply::Done
             }
+            Call::GiveUpSilentHosts(offer) => {
+                self.configurator.give_up_silent_hosts(&offer).map_err(|error| error.to_string())?;
+                Reply::Done
+            }
             Call::AnnounceRemoval { offer, removal } => {
                 self.configurator.expect_removal(&offer, removal).map_err(|error| error.to_string())?;
                 Reply::Done

@@ -8,6 +8,9 @@
 //!
 //! The one host that has given it all may have been on an old disk. So it stays *in doubt*, and is no second witness beside
 //! that disk, until it has compared with more than a bare majority, or with every host and station that is not revoked.
+//!
+//! A host cannot tell its own disk from an old copy, so every restart begins in doubt too. That ends once it has compared
+//! with half of the hosts that are not in doubt, or with everybody, or when an operator gives the silent hosts up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -19,6 +22,9 @@ use statite_cluster::{ClusterFile, Heard, Quorum};
 use statite_net::{HostId, StationId};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// A doubt can last for as long as a host is dead. So once answers have brought no news for this long, it asks less often.
+const PATIENCE: Duration = Duration::from_secs(60);
+const ASK_SLOWLY_EVERY: Duration = Duration::from_secs(10);
 const ASKED_AT_ONCE: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,6 +37,9 @@ pub(crate) struct DiskIds {
     #[serde(default)]
     has_regained_all: bool,
     first_of_peers: BTreeMap<HostId, DiskId>,
+    /// Since its restart, the host has yet to learn whether this disk lacks a change that it has confirmed.
+    #[serde(skip)]
+    may_be_old: bool,
 }
 
 impl DiskIds {
@@ -43,6 +52,10 @@ impl DiskIds {
     }
 
     pub fn is_in_doubt(&self) -> bool {
+        self.may_be_old || self.is_regaining()
+    }
+
+    pub fn is_regaining(&self) -> bool {
         !self.counts || self.is_replacement && !self.has_regained_all
     }
 }
@@ -59,18 +72,22 @@ pub(super) struct CatchUp {
     witnesses: Heard,
     /// The stations that had nothing to pass on.
     stations: BTreeSet<StationId>,
+    /// Revoking a silent host discards what only it has, so a later revocation does not end the wait for it.
+    revoked_at_start: BTreeSet<HostId>,
     ask_at: Instant,
+    news_at: Instant,
 }
 
 impl CatchUp {
-    pub fn new(id: HostId, stored: Option<DiskIds>, now: Instant) -> Self {
+    pub fn new(id: HostId, stored: Option<DiskIds>, file: &ClusterFile, now: Instant) -> Self {
         let is_stored = stored.is_some();
-        let disks = stored.unwrap_or_else(|| DiskIds {
+        let disks = stored.map(|it| DiskIds { may_be_old: true, ..it }).unwrap_or_else(|| DiskIds {
             own: DiskId(rand::random()),
             is_replacement: false,
             counts: false,
             has_regained_all: false,
             first_of_peers: BTreeMap::new(),
+            may_be_old: false,
         });
         let mut witnesses = Heard::default();
         witnesses.add(id, true);
@@ -82,13 +99,22 @@ impl CatchUp {
             is_stored,
             heard: BTreeSet::new(),
             compared: BTreeMap::new(),
+            revoked_at_start: file.revoked.hosts.clone(),
             ask_at: now + ASK_EVERY,
+            news_at: now,
         }
     }
 
     /// For a cluster in which nothing has been signed, and so nothing confirmed.
     pub fn count_at_once(&mut self) {
         self.disks.counts |= !self.disks.is_replacement;
+        self.disks.may_be_old = false;
+    }
+
+    /// An operator has brought this host up to date with all who answer, and wants nothing that only the others have.
+    pub fn give_up_silent_hosts(&mut self) {
+        self.disks.has_regained_all |= self.counts();
+        (self.disks.may_be_old, self.is_stored) = (false, false);
     }
 
     pub fn disks(&self) -> &DiskIds {
@@ -113,7 +139,7 @@ impl CatchUp {
     }
 
     /// `has_all` says whether this host has every version that the peer has.
-    pub fn on_answer(&mut self, peer: HostId, answer: &Standing, has_all: bool) {
+    pub fn on_answer(&mut self, peer: HostId, answer: &Standing, has_all: bool, now: Instant) {
         if answer.first_disk != self.disks.own && !self.disks.is_replacement {
             self.disks.lose_configuration();
             self.is_stored = false;
@@ -121,7 +147,9 @@ impl CatchUp {
         self.heard.insert(peer);
         if has_all {
             *self.compared.entry(peer).or_default() |= answer.counts;
-            self.witnesses.add(peer, answer.is_in_doubt);
+            if self.witnesses.add(peer, answer.is_in_doubt) {
+                (self.news_at, self.ask_at) = (now, self.ask_at.min(now + ASK_EVERY));
+            }
         }
     }
 
@@ -140,15 +168,19 @@ impl CatchUp {
         if !self.counts() && (is_first_start || quorum.has_caught_up(self.id, &self.compared)) {
             (self.disks.counts, self.is_stored) = (true, false);
         }
-        let has_heard_everybody = || {
-            file.stations().all(|it| self.has_heard(it))
-                && quorum.needs_no_other_host(&self.witnesses, &file.revoked.hosts)
-        };
-        if self.counts()
-            && self.is_in_doubt()
-            && (quorum.needs_nobody_else(&self.witnesses) || has_heard_everybody())
+        let has_heard_stations = file.stations().all(|it| self.has_heard(it));
+        let has_heard_all_but =
+            |revoked| has_heard_stations && quorum.needs_no_other_host(&self.witnesses, revoked);
+        if self.disks.counts
+            && self.disks.is_regaining()
+            && (quorum.needs_nobody_else(&self.witnesses) || has_heard_all_but(&file.revoked.hosts))
         {
             (self.disks.has_regained_all, self.is_stored) = (true, false);
+        }
+        if self.disks.may_be_old
+            && (quorum.is_vouched_for_by(&self.witnesses) || has_heard_all_but(&self.revoked_at_start))
+        {
+            (self.disks.may_be_old, self.is_stored) = (false, false);
         }
     }
 
@@ -157,7 +189,7 @@ impl CatchUp {
     }
 
     pub fn next_to_ask(&mut self, hosts: Vec<HostId>, now: Instant) -> Vec<HostId> {
-        self.ask_at = now + ASK_EVERY;
+        self.ask_at = now + if now < self.news_at + PATIENCE { ASK_EVERY } else { ASK_SLOWLY_EVERY };
         let left = hosts.into_iter().filter(|it| *it != self.id && !self.witnesses.is_sure_of(*it));
         left.choose_multiple(&mut rand::rng(), ASKED_AT_ONCE)
     }

@@ -152,6 +152,12 @@ impl Configurator {
         self.note(|notices| notices.confirmed = Some(layout))
     }
 
+    pub fn give_up_silent_hosts(&self, offer: &[Signed]) -> Result<(), HostError> {
+        self.learn(offer)?;
+        self.mailbox.post(Mail::SilentHostsGivenUp);
+        Ok(())
+    }
+
     pub fn expect_removal(&self, offer: &[Signed], removal: Removal) -> Result<(), HostError> {
         let newest = self.cluster().configuration;
         let layout = layout_after(&newest, offer).ok_or(Unusable::Untrusted)?;

@@ -47,7 +47,7 @@ impl PendingDials {
 pub(super) enum CloseReason {
     Lost,
     Rejected(Rejection),
-    /// The peer has a host's credential, and another process is at that host's address.
+    /// The peer has a host's credential, and is not the process that answers at that host's address.
     Duplicate,
 }
 

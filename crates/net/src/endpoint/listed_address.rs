@@ -13,7 +13,7 @@ use statite_sky::ProcessId;
 use super::Endpoint;
 use super::lifecycle::CloseReason;
 use super::review::Verdict;
-use super::timing::{ANSWER_TIMEOUT, RECHECK_ADDRESS_EVERY};
+use super::timing::{ADDRESS_TIMEOUT, RECHECK_ADDRESS_EVERY};
 use crate::identity::Identity;
 use crate::link::Stage;
 use crate::rejection::Rejection;
@@ -35,18 +35,16 @@ enum Caller {
     Listed,
     /// Another process has answered at the book's address since it called.
     Duplicate,
-    /// Another process was there before it called, so it is that one's restart or its duplicate.
-    Different,
+    /// Nobody has answered there since it called.
     Unchecked,
 }
 
 impl Caller {
     fn judge(instance: Instance, called_at: Instant, listed: Option<Listed>) -> Self {
         match listed {
-            None => Self::Unchecked,
             Some(it) if it.instance == instance => Self::Listed,
             Some(it) if called_at <= it.since => Self::Duplicate,
-            Some(_) => Self::Different,
+            _ => Self::Unchecked,
         }
     }
 }
@@ -102,8 +100,10 @@ impl Endpoint {
         }
     }
 
-    /// A host whose address does not answer is admitted, since it may be the only process. That address is tried for as
-    /// long as the connection lasts.
+    /// A caller from elsewhere is admitted only once it has answered at its address too. If that is silent, the host may be
+    /// running there, out of this one's reach.
+    ///
+    /// A connection that was admitted before the host's address changed stays until another process answers at the new one.
     pub(super) fn judge_address(
         &mut self,
         handle: ConnectionHandle,
@@ -117,18 +117,22 @@ impl Endpoint {
         let Some(address) = self.address_of(host).filter(is_elsewhere) else { return Ok(Verdict::Admit) };
         let instance = tls::peer_instance(&link.quic).ok_or(CloseReason::Lost)?;
         let listed = self.listed.get(&host).copied().filter(|it| it.address == address);
-        let may_wait = link.stage == Stage::Accepting && now < link.since + ANSWER_TIMEOUT;
-        let verdict = match Caller::judge(instance, link.since, listed) {
+        // It brings notice of a retirement, under a key that this host has missed. No handshake with its address can succeed.
+        let is_only_endorsed =
+            || link.peer_info.as_ref().is_some_and(|it| !self.config.trust.has_issued(&it.certificate));
+        let refuse_at = (link.stage == Stage::Accepting).then_some(link.since + ADDRESS_TIMEOUT);
+        match Caller::judge(instance, link.since, listed) {
             Caller::Listed => return Ok(Verdict::Admit),
             Caller::Duplicate => return Err(CloseReason::Duplicate),
-            Caller::Different if may_wait => Verdict::Wait,
-            Caller::Different | Caller::Unchecked => Verdict::Admit,
-        };
+            Caller::Unchecked if is_only_endorsed() => return Ok(Verdict::Admit),
+            Caller::Unchecked if refuse_at.is_some_and(|at| at <= now) => return Err(CloseReason::Duplicate),
+            Caller::Unchecked => {}
+        }
         if link.check_address_at <= now {
             self.links.get_mut(handle).check_address_at = now + RECHECK_ADDRESS_EVERY;
             self.begin_check(host, now);
         }
         self.review_by(self.links.get(handle).check_address_at);
-        Ok(verdict)
+        Ok(if refuse_at.is_some() { Verdict::Wait } else { Verdict::Admit })
     }
 }

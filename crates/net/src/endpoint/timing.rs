@@ -23,6 +23,8 @@ pub(super) const BACK_OFF_FOR: Duration = Duration::from_secs(10);
 /// A host that dials us within this time of our connecting to it was dialling simultaneously. One that dials
 /// later has lost the connection that we still hold.
 pub(super) const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(1);
+/// A host that has called from elsewhere is refused if its address in the book has not answered after this long.
+pub(super) const ADDRESS_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How often a host's address in the book is tried, while it is connected from elsewhere and that has not answered.
 pub(super) const RECHECK_ADDRESS_EVERY: Duration = Duration::from_secs(5);
 
@@ -47,6 +49,9 @@ const _: () = assert!(DIAL_INTERVAL.as_micros() < ANSWER_TIMEOUT.as_micros());
 const _: () = assert!(ANSWER_TIMEOUT.as_micros() < HANDSHAKE_TIMEOUT.as_micros());
 // A connection that is waiting for clocks to agree must be judged before it is closed as unfinished.
 const _: () = assert!(AGREEMENT_TIMEOUT.as_micros() < HANDSHAKE_TIMEOUT.as_micros());
+// Such a caller must be told why, before its connection is closed as unfinished.
+const _: () =
+    assert!(ADDRESS_TIMEOUT.as_micros() + ASK_AGAIN_AFTER.as_micros() < HANDSHAKE_TIMEOUT.as_micros());
 // A lost request for the time must be repeated while admission is still waiting for it.
 const _: () = assert!(ASK_AGAIN_AFTER.as_micros() < AGREEMENT_TIMEOUT.as_micros());
 // Otherwise the peer's rate limit would drop repeated renewals.

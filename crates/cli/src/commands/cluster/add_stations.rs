@@ -12,7 +12,7 @@ use statite_admin::Operator;
 use statite_cluster::{Cluster, ClusterFile};
 use statite_sky::{FarHandovers, StationId};
 
-use super::apply::apply;
+use super::apply::{self, apply};
 use super::change::{catch_up, connect};
 use super::reopen::{Reopening, reopen, report};
 use crate::cluster_files::{choose_site, signing_key};
@@ -123,5 +123,5 @@ fn list_stations(
     file.book.stations.extend(new);
     let edited = tempfile::NamedTempFile::new().into_diagnostic()?;
     file.save(edited.path()).into_diagnostic()?;
-    apply(out, key, Some(edited.path()), false, false)
+    apply(out, key, apply::Args { file: Some(edited.path().into()), ..<_>::default() })
 }

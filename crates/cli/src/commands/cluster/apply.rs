@@ -1,6 +1,6 @@
 //! `statite cluster diff` and `apply`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use miette::{IntoDiagnostic, Result, bail, miette};
@@ -13,7 +13,7 @@ use statite_sky::StationId;
 
 use super::change::{Change, catch_up, connect};
 use super::difference::differences;
-use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE, require_stations};
+use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE, require_stations, require_witnesses};
 use super::revoke::DIALLING_TIME;
 use crate::cluster_files::warn_of;
 use crate::exit;
@@ -22,6 +22,32 @@ use crate::output::list;
 
 const ONLY_MERGES: &str = "The file has no edits, and another operator's version has replaced it. `apply` keeps that one, \
                            with the revocations and keys of both. Make any other change again";
+
+#[derive(clap::Args, Default)]
+#[group(id = "apply")]
+pub struct Args {
+    /// The edited file [default: the cluster file]
+    pub file: Option<PathBuf>,
+    // It removes a site or hosts that are still in use. There is no gain to measure. It is off because
+    // their sessions stop. Use it when that is intended. See journal/bugs/o10-apply-skips-its-checks.md.
+    /// Apply it even if that leaves sessions with no hosts to serve them. They are kept, and served again once the
+    /// change is undone
+    #[arg(long)]
+    pub force: bool,
+    // It lets a cluster that has lost half of its hosts remove them. There is no gain to measure. It is off because
+    // a change can then be lost. Use it when those hosts are gone. See
+    // journal/bugs/o82-rival-replaces-a-confirmed-layout.md.
+    /// Apply it even if half of the hosts or more are silent. It is then not confirmed: the command exits with 1, and
+    /// another operator's change may replace it
+    #[arg(long)]
+    pub without_majority: bool,
+    // It lets hosts that have restarted go on without a dead one. There is no gain to measure. It is off because only
+    // the operator knows whether disks were put back. Use it when a command names it. See journal/restarts-and-old-disks.md.
+    /// Stop waiting for silent hosts after others have restarted, for later commands too. If disks have been put back, a
+    /// confirmed change that only the silent hosts have may be lost. It needs no edit
+    #[arg(long, conflicts_with = "without_majority")]
+    pub give_up_silent_hosts: bool,
+}
 
 /// An edited cluster file, compared with the version in force.
 struct Review {
@@ -45,7 +71,7 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
         review(&mut operator, path.unwrap_or(out.cluster_path()))?;
     if !only_merges && !file.has_layout_of(&operator.cluster().file) {
         mistakes.extend(match operator.check_majority(&operator.quorum(), &answering) {
-            Ok(()) => require_stations(&mut operator, &answering).err().map(|silent| silent.to_string()),
+            Ok(()) => require_witnesses(&mut operator, &answering).err().map(|silent| silent.to_string()),
             Err(few) => Some(format!("{few} answer. {MAJORITY_ADVICE}")),
         });
     }
@@ -60,14 +86,9 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
     Ok(exit::verdict(refusals.is_empty()))
 }
 
-pub fn apply(
-    out: &OperatorArgs,
-    key: Option<&Path>,
-    path: Option<&Path>,
-    force: bool,
-    without_majority: bool,
-) -> Result<ExitCode> {
-    let path = path.unwrap_or(out.cluster_path());
+pub fn apply(out: &OperatorArgs, key: Option<&Path>, args: Args) -> Result<ExitCode> {
+    let Args { file: path, force, without_majority, give_up_silent_hosts } = args;
+    let path = path.as_deref().unwrap_or(out.cluster_path());
     // A version in the cluster file that no host has goes out with this one, whichever file is applied.
     let is_delivery = Configuration::load(out.cluster_path()).is_ok_and(|it| !it.stamp.is_unsigned);
     let mut change =
@@ -80,12 +101,21 @@ pub fn apply(
     if !stranded.is_empty() && !force {
         bail!("nothing was changed, because it would strand sessions:\n{}", stranded.join("\n"));
     }
+    // Even without an edit, since it ends the wait for later commands.
+    if give_up_silent_hosts && change.operator.check_majority(&change.operator.quorum(), &answering).is_ok() {
+        require_stations(&mut change.operator, &answering)?;
+    }
     // A recovery would otherwise take their lack of records for a loss.
     if let Some(station) = change.operator.init_new_stations(&added, DIALLING_TIME).first() {
         bail!("nothing was changed, because station {station} does not answer");
     }
     let checked = Some(Checked { may_strand: force, ..checked });
-    change.layout_change = LayoutChange { answering, needs_majority: !without_majority, checked };
+    change.layout_change = LayoutChange {
+        answering,
+        needs_majority: !without_majority,
+        gives_up_silent_hosts: give_up_silent_hosts,
+        checked,
+    };
     change.updates_cluster_file |= path == out.cluster_path();
     // The other revocations stay in force, and `authority retire` asks whether they are wanted.
     if file.next_authority.is_some() {
@@ -108,6 +138,9 @@ pub fn apply(
     change.tell_stations_if_confirmed(&mut outcome);
     if may_add_stations {
         outcome.require_earlier_stations(&mut change.operator);
+    }
+    if give_up_silent_hosts && outcome.is_success() {
+        change.operator.give_up_silent_hosts(&change.layout_change.answering);
     }
     let mut json = outcome.json();
     json["changes"] = json!(changes);

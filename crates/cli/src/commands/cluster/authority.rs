@@ -11,7 +11,7 @@ use statite_net::{Certificate, ClusterKey, Endorsement, Identity, ProcessId, Tru
 
 use super::change::{Change, Outcome};
 use super::difference::differences;
-use super::layout_change::{MAJORITY_ADVICE, require_stations};
+use super::layout_change::{MAJORITY_ADVICE, require_witnesses};
 use crate::cluster_files::read_key;
 use crate::exit;
 use crate::operator_args::OperatorArgs;
@@ -179,7 +179,7 @@ fn retire(
 fn require_every_station(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
     while operator.may_lack_a_change(hosts) {
         let asked = operator.cluster().file.book.stations.clone();
-        require_stations(operator, hosts)?;
+        require_witnesses(operator, hosts)?;
         operator.collect_from(hosts);
         if operator.cluster().file.book.stations.is_subset(&asked) {
             break;

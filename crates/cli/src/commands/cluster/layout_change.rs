@@ -21,6 +21,7 @@ pub struct LayoutChange {
     /// The processes that answered when it was checked.
     pub answering: Vec<ProcessId>,
     pub needs_majority: bool,
+    pub gives_up_silent_hosts: bool,
     pub checked: Option<Checked>,
 }
 
@@ -61,7 +62,8 @@ impl LayoutChange {
         if let (true, Err(few)) = (self.needs_majority, operator.check_majority(&quorum, &hosts)) {
             bail!("nothing was changed, because {few} answer. {MAJORITY_ADVICE}");
         }
-        let has_heard_enough = match require_stations(operator, &hosts) {
+        let require = if self.gives_up_silent_hosts { require_stations } else { require_witnesses };
+        let has_heard_enough = match require(operator, &hosts) {
             Err(silent) if self.needs_majority => return Err(silent),
             heard => heard.is_ok(),
         };
@@ -119,12 +121,26 @@ impl Checked {
     }
 }
 
+/// Fails if somebody who is silent may have a confirmed change which the majority `hosts` lack.
+pub fn require_witnesses(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
+    require_stations(operator, hosts)?;
+    let silent = operator.hosts_missing_beside(hosts);
+    ensure!(
+        silent.is_empty(),
+        "nothing was changed, because hosts have restarted, and cannot tell whether their disks are old until they hear \
+         from these: {}. Start those. If they are gone for good, or no disk has been put back, run `statite cluster \
+         apply --give-up-silent-hosts`, which gives up any change that only they have",
+        list(&silent)
+    );
+    Ok(())
+}
+
 /// One of the majority `hosts` may be on an old disk, and lack a change that it has confirmed.
 pub fn require_stations(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
     let silent = operator.stations_missing_beside(hosts);
     ensure!(
         silent.is_empty() || operator.is_bare_majority(hosts),
-        "nothing was changed, because only a bare majority of the hosts that answer have kept their disks, and these \
+        "nothing was changed, because only a bare majority of the hosts that answer are sure of their disks, and these \
          stations may have had a confirmed change that those lack: {}. Start any that is silent, or revoke one that is \
          gone for good. For one that has been emptied or revoked, one more host must answer",
         list(&silent)

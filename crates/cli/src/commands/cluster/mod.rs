@@ -57,23 +57,7 @@ enum Action {
         file: Option<PathBuf>,
     },
     /// Sign an edited cluster file as the next version, and give it to the hosts
-    Apply {
-        /// The edited file [default: the cluster file]
-        file: Option<PathBuf>,
-        // It removes a site or hosts that are still in use. There is no gain to measure. It is off because
-        // their sessions stop. Use it when that is intended. See journal/bugs/o10-apply-skips-its-checks.md.
-        /// Apply it even if that leaves sessions with no hosts to serve them. They are kept, and served again once the
-        /// change is undone
-        #[arg(long)]
-        force: bool,
-        // It lets a cluster that has lost half of its hosts remove them. There is no gain to measure. It is off because
-        // a change can then be lost. Use it when those hosts are gone. See
-        // journal/bugs/o82-rival-replaces-a-confirmed-layout.md.
-        /// Apply it even if half of the hosts or more are silent. It is then not confirmed: the command exits with 1, and
-        /// another operator's change may replace it
-        #[arg(long)]
-        without_majority: bool,
-    },
+    Apply(apply::Args),
     /// Write credentials for the stations that sites lack, wait until those run, and add them. Exits with 1 if one does not run
     AddStations(add_stations::Args),
     /// End an upgrade: require a later version of the protocol. No host or station can go back afterwards
@@ -92,9 +76,7 @@ pub fn run(Args { action, key, operator: out }: Args) -> Result<ExitCode> {
         Action::Show => show(&out),
         Action::Pull { force } => pull(&out, force),
         Action::Diff { file } => apply::diff(&out, file.as_deref()),
-        Action::Apply { file, force, without_majority } => {
-            apply::apply(&out, key, file.as_deref(), force, without_majority)
-        }
+        Action::Apply(args) => apply::apply(&out, key, args),
         Action::AddStations(args) => add_stations::run(&out, key, args),
         Action::Raise(args) => raise::run(&out, key, args),
         Action::Revoke(target) => revoke::run(&out, key, target),

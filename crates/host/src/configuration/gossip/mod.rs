@@ -40,8 +40,9 @@ const NEEDS_FILE: &str = "this host's credential is from a key that its configur
 const NEEDS_CREDENTIAL: &str = "other hosts use a key that this one lacks, or have revoked its credential or retired its \
                                 key, so it serves nobody; give it a credential of the current key (`statite keys host`) \
                                 and the current cluster file, and send SIGHUP";
-const IS_DUPLICATE: &str = "another process has this host's credential and is at its address in the cluster file, so other \
-                            hosts refuse this one; stop it, or give it a number and a credential of its own";
+const IS_DUPLICATE: &str = "another process, or nobody, answers at this host's address in the cluster file, so other hosts \
+                            refuse this one; if it is a copy, stop it or give it a number and a credential of its own, and \
+                            otherwise make that address reach it";
 const NEEDS_CELL: &str = "this process's cell has been removed, so it keeps its sessions and serves no client; stop it, or \
                           add the cell again with `statite cluster apply`";
 
@@ -100,7 +101,7 @@ impl Gossip {
     pub fn new(own: ProcessId, configurator: Arc<Configurator>, mailbox: Mailbox) -> Self {
         let (cluster, now) = (configurator.cluster(), Instant::now());
         let neighbours = cluster.configuration.stamp.is_versioned().then(|| neighbours(&cluster.file, own));
-        let mut catch_up = CatchUp::new(own.host, configurator.disk_ids(), now);
+        let mut catch_up = CatchUp::new(own.host, configurator.disk_ids(), &cluster.file, now);
         if neighbours.is_none() {
             configurator.finish_starting();
             catch_up.count_at_once();

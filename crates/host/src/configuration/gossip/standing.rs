@@ -43,12 +43,20 @@ impl Gossip {
         let (own, theirs) = (self.stamp(), answer.stamp);
         let has_all = own == theirs || own.is_unsigned != theirs.is_unsigned && own.version == theirs.version;
         let was_in_doubt = self.catch_up.is_in_doubt();
-        self.catch_up.on_answer(host, &answer, has_all);
-        if self.catch_up.is_in_doubt() {
+        self.catch_up.on_answer(host, &answer, has_all, Instant::now());
+        if self.catch_up.disks().is_regaining() {
             let configurator = self.configurator.clone();
             self.worker.run(move || configurator.take_promises(&answer));
+        }
+        if self.catch_up.is_in_doubt() {
             self.decide(was_in_doubt, endpoint);
         }
+    }
+
+    pub fn give_up_silent_hosts(&mut self, endpoint: &mut Endpoint) {
+        let was_in_doubt = self.catch_up.is_in_doubt();
+        self.catch_up.give_up_silent_hosts();
+        self.decide(was_in_doubt, endpoint);
     }
 
     pub(super) fn on_nothing_to_pass_on(&mut self, station: StationId, endpoint: &mut Endpoint) {
