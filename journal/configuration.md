@@ -59,6 +59,8 @@ A new station does not count until its own addition is confirmed. So a cluster's
 At its first start a host needs only one of its three neighbours, which remember the first disk that they have seen it with.
 It may have caught up from an old disk. So it lifts no majority above a bare one for a change of the layout or `retire`, until it has heard from more than a bare majority, or from every host and station that is not revoked.
 
+**A host that restarts [doubts its disk](restarts-and-old-disks.md)** until it has compared with half of the hosts that have no doubt, or with every host and station.
+
 **Stations keep what has been confirmed,** and give it to any host in range that lacks it. That covers a host with an old disk, which looks like one that has only restarted.
 They also pass on a version that hosts took while out of their reach, since it may have been confirmed. So no single disk can cost a confirmed change.
 A station may have had the only copy that covers for an old disk. So once it has been emptied, or revoked while it was silent, a bare majority cannot change the layout or retire a key.

@@ -205,3 +205,8 @@ It now also accepts that host's own notice that it left for being too slow. Its 
 
 `lost_donor_spoils_a_sound_base:during_a_delta_sync` killed the donor 2.5 s after the sync began, and failed its set-up in CI when a sync took 1.9 s. The length depends on how far replay has got first. Hurried replay was suspected, but it begins after a second, and that sync began at 0.8.
 The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill's time and the demand are the same, and a second reader found it as strict. It was not run against a build without T905's fix.
+
+## A clone that comes first
+
+`a_second_process_that_came_first_is_refused_once_the_listed_one_runs` demanded that the clone be admitted while it ran alone, which is what was left of [O1803](bugs/o1803-clone-takes-a-hosts-place.md).
+Its successor demands that the clone is refused then, and again once the listed process runs. Its last demands are unchanged.

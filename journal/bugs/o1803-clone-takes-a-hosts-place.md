@@ -8,8 +8,8 @@ Nothing in a handshake told two processes apart, and the caller's address cannot
 
 ## Fix
 The host is the process that answers at its listed address (`net/src/endpoint/listed_address.rs`). Each endpoint draws a random number, and sends it in its handshakes.
-When a host calls from another address, its peer makes a handshake with the listed one, which opens no connection. If another process answers there, the caller is refused, and says so in its log and in `/health`.
-If the peer has seen another process there before, the caller waits for that check, for 0.6 s at most. So a clone does not displace the host even for a moment. Both ports do this.
+When a host calls from another address, its peer makes a handshake with the listed one, which opens no connection. The caller waits for that.
+If another process answers there, or none within 2.5 s, the caller is refused, and says so in its log and in `/health`. So a clone is not admitted even for a moment. Both ports do this.
 
 | Option | Outcome |
 |---|---|
@@ -20,18 +20,18 @@ If the peer has seen another process there before, the caller waits for that che
 | Send the number in a datagram after the handshake | Rejected. The check's handshake carries no datagrams, and admission would wait a round trip more |
 | Remember refused numbers | Rejected. A late packet of a process that has ended could get its restart refused for good. Each refusal needs a handshake that began after the call |
 
+## A silent address
+The first fix admitted a caller whose listed address was silent, since that looks like a host behind address translation whose port is not forwarded. A second model agreed that no rule could tell them apart, and the fault model excused it.
+A third pointed out that nothing has to: commands and stations dial the listed address, so such a host was of little use anyway. Refusing both removed one of the caller's four states.
+
+One caller is still admitted unchecked. A notice of a retirement comes from a second socket, and under a key that the host may have missed, so no handshake with the sender's address can succeed. Only that socket shows the endorsements which get it through TLS.
+
 ## Cost
-A host that calls from another address costs each peer one handshake for each of its starts, and a restart is admitted a round trip later. While its listed address is silent, that is tried every 5 s.
+A host that calls from another address costs each peer one handshake for each of its starts, and is admitted a round trip later. One that its peers cannot reach at its listed address is shut out.
+So a host that was down while *all* of its peers moved to new addresses needs the current cluster file, unless a station gives it that.
 
 ## Left alone
-A peer that cannot reach the listed address admits the clone, since that looks like a host behind address translation whose port is not forwarded. It refuses the clone within 5 s of the listed host's return.
-A peer that has never seen the listed host admits the clone for the round trip of the check.
+Two machines that each own the listed address, on two sides of a partition, are each taken for the host.
 
 ## Tests
-`audit/cases/run O1803`, and `net/tests/duplicates.rs` for either order of starting and for address translation.
-
-## A second reading
-A model that had not written the argument found no rule for a peer that cannot reach the listed address. It sees what it would of a host that has restarted behind address translation, during a partition in one direction.
-The disk's id does not help: a clone has either the same one, as after a restart, or a new one, as after a lost disk. This belongs in the fault model.
-
-The round trip for which a new peer admits a clone is a choice, and no such limit. That peer could wait for the check too, at the price of up to 0.6 s for each host behind address translation.
+`audit/cases/run O1803`, of which `while_the_listed_host_is_out_of_reach` shows the silent address, and `net/tests/duplicates.rs` for either order of starting and for address translation.

@@ -1,4 +1,4 @@
-Fixed. **S901: one old disk, or two empty ones, could drop a confirmed revocation or site.** It can still be dropped if every host and station that answers has a disk from before it, which is in the fault model.
+Fixed. **S901: one old disk, or two empty ones, could drop a confirmed revocation or site.** So could several old disks, while a host that had it was silent.
 
 Found by a review of the code and the journal. Two hosts of three confirmed a change while the stations were down. One fell silent, the other lost the change, and a rival `apply` or `retire` then exited with 0.
 A tester who followed up others' leads found that stations which learnt the change later did not hand it on.
@@ -67,11 +67,10 @@ Such a host is now *in doubt* (`host/src/configuration/catch_up.rs`). It counts 
 With three hosts, of which one has been replaced since a station last ran, the layout cannot change until that station runs or is revoked.
 A configuration file that has been deleted, beside an intact `disk-ids`, looks like that of a host which has never stored one. It is an old disk to this rule.
 
-## What is left
-**Only old disks.** `the_stations_are_put_back_too` shows it, and is expected to fail: every host and station that answers has a disk from before the change, and all others that have it are silent.
-Nobody who answers has seen the change, so this looks exactly like a power cut with one dead host, after which commands must work. It takes at least two old disks:
-- A bare majority confirmed it. The host that it shares with the rival's majority, and each counting station that stored it, is on an older disk.
-- A larger majority confirmed it while every station was down. Both hosts that it shares with the rival's are on older disks. Only refusing every confirmation while the stations are down would prevent that, and then dead stations could never be replaced.
+## Only old disks
+Every host and station that answers has a disk from before the change, and all others that have it are silent. That looks exactly like a power cut with one dead host, so the fault model excused it.
+A model that reviewed the excuses saw that an operator is at hand whenever this matters, and can be asked. [Every restart now begins in doubt](../restarts-and-old-disks.md), which has the rule, its cost and what is left.
+`the_stations_are_put_back_too` and `the_silent_host_is_revoked` show it.
 
 ## Cost
 With one host of three down, `apply` and `revoke` exit with 1 unless a station answers. A change of the layout and `retire` are then refused while any station is silent.
@@ -89,7 +88,7 @@ In `the_station_that_has_it_is_emptied`, `_damaged` and `_revoked`, the rival ex
 A model that had not written the argument read it and the code, and ran nothing.
 
 **It holds for disks that are put back.** Nobody who answers differs from a cluster that had a power cut and lost one host. The confirming operator's file has the change, but a rival need not have that file.
-That form belongs in the fault model.
+That form was put in the fault model, and has since been turned into a refusal.
 
 **It did not hold for an emptied or revoked station.** The argument had said that it takes two old disks, and one was enough. That form is fixed above.
 
