@@ -113,7 +113,7 @@ pub enum Call {
     /// Has the host compile a bundle that it holds. Answered at once, with `IsPrepared`.
     PrepareBundle([u8; 32]),
     /// As `PutConfiguration`, and the host is then no longer [in doubt](HostInfo::is_in_doubt). Since version 7.
-    GiveUpSilentHosts(Vec<Signed>),
+    EndDoubt(Vec<Signed>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

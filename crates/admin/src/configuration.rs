@@ -130,20 +130,30 @@ impl Operator {
     /// The silent hosts that may be the only ones with a confirmed change, if those of `hosts` that have restarted are on
     /// old disks.
     pub fn hosts_missing_beside(&mut self, hosts: &[ProcessId]) -> BTreeSet<HostId> {
-        let missing = |it: &Self| it.quorum().awaited_beside(&Heard::of(hosts, &it.in_doubt));
         self.within(CATCHING_UP_TIME, |operator| {
             operator.ask_those_in_doubt(hosts);
-            missing(operator).is_empty().then_some(())
+            operator.awaited_beside(hosts).is_empty().then_some(())
         });
-        missing(self)
+        self.awaited_beside(hosts)
     }
 
-    /// Ends the doubt of `hosts`. The operator must have learnt what a majority and the stations have.
-    pub fn give_up_silent_hosts(&mut self, hosts: &[ProcessId]) {
+    fn awaited_beside(&self, hosts: &[ProcessId]) -> BTreeSet<HostId> {
+        self.quorum().awaited_beside(&Heard::of(hosts, &self.in_doubt))
+    }
+
+    /// Ends the doubt of the majority `hosts` if nobody is missing. In a large sky they may never hear every station.
+    pub fn end_doubt(&mut self, hosts: &[ProcessId], gives_up_silent_hosts: bool) {
         let mut in_doubt = self.ask_those_in_doubt(hosts);
         in_doubt.retain(|(_, info)| info.build.protocol.newest >= ProtocolVersion::SEVEN.0);
+        let has_heard_enough = !in_doubt.is_empty()
+            && (gives_up_silent_hosts || self.awaited_beside(hosts).is_empty())
+            && self.stations_missing_beside(hosts).is_empty()
+            && self.collect_from(hosts) == hosts;
+        if !has_heard_enough {
+            return;
+        }
         let hosts = Vec::from_iter(in_doubt.into_iter().map(|(host, _)| host));
-        self.tell_each(&hosts, &Call::GiveUpSilentHosts(self.cluster.configuration.offer()));
+        self.tell_each(&hosts, &Call::EndDoubt(self.cluster.configuration.offer()));
     }
 
     /// Returns those that answer, and are still in doubt.

@@ -66,6 +66,10 @@ impl OtherStations {
     pub fn is_any_staying(&self) -> bool {
         self.is_any_staying
     }
+
+    pub fn leaving(&self) -> &[StationId] {
+        &self.leaving
+    }
 }
 
 impl Operator {
@@ -94,6 +98,13 @@ impl Operator {
 
     pub fn unmark_on_hosts(&mut self, hosts: &[ProcessId], station: StationId, mark: u64) {
         self.call_each(hosts, &Call::Departure(station, Departure::Unmark(mark)));
+    }
+
+    /// Those that have a mark. It outlasts a command that was interrupted.
+    pub fn leaving_among(&mut self, stations: &[StationId]) -> Vec<StationId> {
+        let has_mark = |reply| (reply == StationReply::IsLeaving(true)).then_some(());
+        let answers = self.call_stations(stations, &StationCall::Departure(Departure::Ask), has_mark);
+        stations.iter().zip(answers).filter_map(|(&station, it)| it.ok().map(|()| station)).collect()
     }
 
     pub fn stations_beside(&mut self, station: StationId, marks: &MarksOnHosts) -> OtherStations {

@@ -210,8 +210,8 @@ impl AdminWorker {
                 self.configurator.record_confirmation(layout, &offer).map_err(|error| error.to_string())?;
                 Reply::Done
             }
-            Call::GiveUpSilentHosts(offer) => {
-                self.configurator.give_up_silent_hosts(&offer).map_err(|error| error.to_string())?;
+            Call::EndDoubt(offer) => {
+                self.configurator.end_doubt(&offer).map_err(|error| error.to_string())?;
                 Reply::Done
             }
             Call::AnnounceRemoval { offer, removal } => {

@@ -111,8 +111,8 @@ impl CatchUp {
         self.disks.may_be_old = false;
     }
 
-    /// An operator has brought this host up to date with all who answer, and wants nothing that only the others have.
-    pub fn give_up_silent_hosts(&mut self) {
+    /// An operator has brought this host up to date with all who answer, and has given up any other.
+    pub fn end_doubt(&mut self) {
         self.disks.has_regained_all |= self.counts();
         (self.disks.may_be_old, self.is_stored) = (false, false);
     }

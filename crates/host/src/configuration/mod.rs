@@ -152,9 +152,9 @@ impl Configurator {
         self.note(|notices| notices.confirmed = Some(layout))
     }
 
-    pub fn give_up_silent_hosts(&self, offer: &[Signed]) -> Result<(), HostError> {
+    pub fn end_doubt(&self, offer: &[Signed]) -> Result<(), HostError> {
         self.learn(offer)?;
-        self.mailbox.post(Mail::SilentHostsGivenUp);
+        self.mailbox.post(Mail::DoubtEnded);
         Ok(())
     }
 

@@ -139,8 +139,8 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, args: Args) -> Result<ExitC
     if may_add_stations {
         outcome.require_earlier_stations(&mut change.operator);
     }
-    if give_up_silent_hosts && outcome.is_success() {
-        change.operator.give_up_silent_hosts(&change.layout_change.answering);
+    if outcome.is_success() {
+        change.operator.end_doubt(outcome.takers(), give_up_silent_hosts);
     }
     let mut json = outcome.json();
     json["changes"] = json!(changes);

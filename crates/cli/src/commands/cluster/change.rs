@@ -508,6 +508,10 @@ impl Outcome {
         }
     }
 
+    pub fn takers(&self) -> &[ProcessId] {
+        &self.takers
+    }
+
     pub fn some_takers(&self) -> &[ProcessId] {
         &self.confirmed[..self.confirmed.len().min(ASKED)]
     }

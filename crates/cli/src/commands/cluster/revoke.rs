@@ -15,6 +15,7 @@ use super::change::Change;
 use crate::cluster_files::read_credential;
 use crate::exit;
 use crate::operator_args::{OperatorArgs, host_id};
+use crate::output::list;
 
 const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const DIALLING_TIME: Duration = Duration::from_secs(3);
@@ -147,13 +148,21 @@ fn ensure_station_may_go(operator: &mut Operator, hosts: &[ProcessId], args: &St
         let others = it.stations_beside(station, &MarksOnHosts::default());
         it.are_records_kept(station, &others).then_some(())
     };
-    ensure!(
-        args.discard_records || operator.within(COPYING_TIME, are_records_kept).is_some(),
-        "nothing was changed, because no other station that answers has finished copying the records of {station}, \
-         but for any that is being revoked itself. \
-         Without them a closed session could serve again. Start the site's stations and repeat the command; or give \
-         --discard-records if those records are gone. To shut it out at once, revoke its credential"
-    );
+    if !args.discard_records && operator.within(COPYING_TIME, are_records_kept).is_none() {
+        let others = operator.stations_beside(station, &MarksOnHosts::default());
+        ensure!(
+            others.leaving().is_empty(),
+            "nothing was changed, because no station that stays has copied the records of {station}. {} is being \
+             revoked itself, even if that command was interrupted. Finish that, and run `statite \
+             cluster add-stations` for one more. To shut {station} out at once, revoke its credential",
+            list(others.leaving())
+        );
+        bail!(
+            "nothing was changed, because no other station that answers has finished copying the records of {station}. \
+             Without them a closed session could serve again. Start the site's stations and repeat the command; or give \
+             --discard-records if those records are gone. To shut it out at once, revoke its credential"
+        );
+    }
     let mark = Departure::new_mark();
     let is_marked = is_running && operator.mark_as_leaving(station, mark);
     let unmark = |it: &mut Operator| is_running.then(|| it.unmark_as_leaving(station, mark));

@@ -31,6 +31,8 @@ pub struct Row {
     build: BuildColumns,
     sessions: Option<u64>,
     expires_soon: bool,
+    /// A command has begun to revoke it.
+    leaving: bool,
     /// To each of its site's other stations.
     links: Vec<Link>,
     messages: Option<HeldCounts>,
@@ -68,9 +70,11 @@ impl Stations {
         let is_away = |id: StationId| {
             sky.site_named(&id.site).is_some_and(|site| sky.hosts_over(site, now).next().is_none())
         };
+        let answering = ids.iter().zip(&infos).filter(|(_, info)| info.is_ok()).map(|(&id, _)| id);
+        let leaving = operator.leaving_among(&Vec::from_iter(answering));
         let row = |(id, info): (_, Result<_, _>)| {
             let is_away = info.is_err() && is_away(id);
-            Row::new(id, info.ok(), is_away, operator.time())
+            Row { leaving: leaving.contains(&id), ..Row::new(id, info.ok(), is_away, operator.time()) }
         };
         let sites = sky.sites().filter_map(|site| sky.stable_name(site));
         Self {
@@ -100,6 +104,7 @@ impl Stations {
             line("These stations note nothing until they have copied their site's others. Start any that is silent, or run `statite cluster revoke station` for it", &|row| row.state == State::CatchingUp),
             line("Keep the others running until sessions have refilled these stations", &|row| row.state == State::Refilling),
             line("Check the disks of these stations, and then delete their .damaged files", &|row| row.state == State::Damaged),
+            line("A command has begun to revoke these stations, so no other's revocation can rely on them. Finish it with `statite cluster revoke station`", &|row| row.leaving),
             line("Stations with an earlier version of the configuration", &|row| row.version.is_some_and(|it| it < version)),
             line("Stations with a credential that expires within 30 days", &|row| row.expires_soon),
             self.cut_links(),
@@ -160,6 +165,7 @@ impl Row {
             build: BuildColumns(info.map(|it| it.build.clone())),
             sessions: info.map(|it| it.sessions),
             expires_soon: expires.is_some_and(|end| end - EXPIRES_SOON < now),
+            leaving: false,
             messages: info.map(|it| it.messages),
             links: (info.iter().flat_map(|it| &it.links))
                 .map(|(&number, &state)| Link::new(StationId { number, ..id }, state))

@@ -53,9 +53,9 @@ impl Gossip {
         }
     }
 
-    pub fn give_up_silent_hosts(&mut self, endpoint: &mut Endpoint) {
+    pub fn end_doubt(&mut self, endpoint: &mut Endpoint) {
         let was_in_doubt = self.catch_up.is_in_doubt();
-        self.catch_up.give_up_silent_hosts();
+        self.catch_up.end_doubt();
         self.decide(was_in_doubt, endpoint);
     }
 
