@@ -9,7 +9,7 @@ No disk can show that it is old. But a disk can be swapped only while its proces
 2. The doubt ends once it has compared with half of the hosts that have none, since every majority includes one of those. It also ends once it has heard from every host and station.
 3. A change of the layout and `retire` need half of the hosts to be free of doubt, or all of them to answer. The rules about stations apply as before.
 4. `apply --give-up-silent-hosts` skips rule 3.
-5. An `apply` that succeeds with that flag, or with nobody missing, ends the doubt of the hosts that answered. It gives them the confirmed version in the same call.
+5. An `apply` that a majority takes with that flag, or with nobody missing, ends the doubt of the hosts that answered. It gives them its version in the same call.
 
 At first only the flag did rule 5. Two older cases then failed: every host had confirmed a change, and one died in the half second before the others asked it again.
 

@@ -28,6 +28,12 @@ def without_a_majority(cluster, *words, file=None):
     need(done.status == 1 and "not confirmed" in done.text and "on 0 hosts" not in done.text, done.text)
 
 
+def give_up_silent_hosts(cluster):
+    """After a majority has restarted without them. It exits with 1 if that is a bare one, and there is no station."""
+    done = cluster.attempt("cluster", "apply", "--give-up-silent-hosts")
+    need(done.status < 2, done.text)
+
+
 def apply_held_up(cluster, file, text, meanwhile):
     """`apply` reads the edited file again once it has asked the hosts, and a pipe in its place holds it up there."""
     draft, spare = file.with_name("draft"), file.with_name("spare")

@@ -1,7 +1,7 @@
 """A site without stations is upgraded, while the one host that knows of a save is silent. docs/stations.md says that after
 `add-stations --disks-are-current` a close then needs `--save` or `--discard-unsaved`."""
 
-from harness import Cluster, apps, case, demand, releases, wait_for
+from harness import Cluster, apps, case, changes, demand, releases, wait_for
 
 STATIONS = ("farm/1", "farm/2")
 
@@ -27,6 +27,7 @@ def upgraded(*flags):
     releases.install(cluster, first.directory / "data")
     cluster.start(*running, "t0")
     wait_for(lambda: cluster.state(session) == "unconfirmed", "the recovery", 0.2)
+    changes.give_up_silent_hosts(cluster)
     cluster.attempt("cluster", "add-stations", "--wait", "0s", *flags)
     cluster.stations.install(*STATIONS)
     cluster.stations.start(*STATIONS)

@@ -141,11 +141,12 @@ impl Operator {
         self.quorum().awaited_beside(&Heard::of(hosts, &self.in_doubt))
     }
 
-    /// Ends the doubt of the majority `hosts` if nobody is missing. In a large sky they may never hear every station.
+    /// Ends the doubt of `hosts` if they are a majority, and nobody is missing. In a large sky they may never hear every station.
     pub fn end_doubt(&mut self, hosts: &[ProcessId], gives_up_silent_hosts: bool) {
         let mut in_doubt = self.ask_those_in_doubt(hosts);
         in_doubt.retain(|(_, info)| info.build.protocol.newest >= ProtocolVersion::SEVEN.0);
         let has_heard_enough = !in_doubt.is_empty()
+            && self.check_majority(&self.quorum(), hosts).is_ok()
             && (gives_up_silent_hosts || self.awaited_beside(hosts).is_empty())
             && self.stations_missing_beside(hosts).is_empty()
             && self.collect_from(hosts) == hosts;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_cluster::Cluster;
-use statite_net::{Endpoint, Event, ProcessId, wait_any};
+use statite_net::{Endpoint, Event, ProcessId, Rejection, wait_any};
 
 use statite_protocol::wire::{self, Response};
 
@@ -67,7 +67,8 @@ impl Operator {
                 scope.spawn(|| socket.make_all_calls());
             }
         });
-        finish(sockets, |_, _| false)
+        let answers = finish(sockets, |_, _| false);
+        self.note_refusal_of_build(answers)
     }
 
     /// `is_enough` is shown each answer. Once it says so, the hosts that have not answered count as unreachable.
@@ -76,7 +77,24 @@ impl Operator {
         calls: &[(ProcessId, Bytes)],
         is_enough: impl FnMut(ProcessId, &Answer) -> bool,
     ) -> Vec<Answer> {
-        finish(self.share_out(calls), is_enough)
+        let answers = finish(self.share_out(calls), is_enough);
+        self.note_refusal_of_build(answers)
+    }
+
+    fn note_refusal_of_build(&mut self, answers: Vec<Answer>) -> Vec<Answer> {
+        for answer in &answers {
+            if let Err(OperatorError::Rejected { host, reason: reason @ Rejection::OwnBuildOutdated(_) }) =
+                answer
+            {
+                self.outdated_at = Some((*host, reason.clone()));
+            }
+        }
+        answers
+    }
+
+    /// If hosts refuse this build, that is also why stations seem silent, since they are reached through hosts.
+    pub fn refusal_of_build(&self) -> Option<OperatorError> {
+        self.outdated_at.clone().map(|(host, reason)| OperatorError::Rejected { host, reason })
     }
 
     /// A host always gets the same socket, so that its connection is used again.

@@ -158,6 +158,8 @@ pub struct Operator {
     catching_up: BTreeSet<HostId>,
     /// The same for [`HostInfo::is_in_doubt`].
     in_doubt: BTreeSet<HostId>,
+    /// A host that has refused this build as too old, and what it said.
+    outdated_at: Option<(ProcessId, Rejection)>,
 }
 
 impl Operator {
@@ -205,6 +207,7 @@ impl Operator {
             silent_stations: BTreeSet::new(),
             catching_up: BTreeSet::new(),
             in_doubt: BTreeSet::new(),
+            outdated_at: None,
         })
     }
 
@@ -223,6 +226,7 @@ impl Operator {
         self.silent_stations.clear();
         self.catching_up.clear();
         self.in_doubt.clear();
+        self.outdated_at = None;
     }
 
     /// From now on [`source_of`](Self::source_of) asks this session's holders first. That avoids waiting for dead hosts over

@@ -231,7 +231,9 @@ pub fn dispatch(request: &Request, body: &[u8], settings: &Settings) -> Result<A
         }
     }
     let input = Input { settings, site, request, body, in_path };
-    settings.operators.with_one(|operator| (route.handler)(&input, operator))?
+    settings.operators.with_one(|operator| {
+        (route.handler)(&input, operator).map_err(|it| operator.refusal_of_build().map_or(it, Problem::from))
+    })?
 }
 
 fn route_of(request: &Request) -> Result<(&'static Route, Vec<&str>), Problem> {

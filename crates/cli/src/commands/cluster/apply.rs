@@ -139,9 +139,7 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, args: Args) -> Result<ExitC
     if may_add_stations {
         outcome.require_earlier_stations(&mut change.operator);
     }
-    if outcome.is_success() {
-        change.operator.end_doubt(outcome.takers(), give_up_silent_hosts);
-    }
+    change.operator.end_doubt(outcome.takers(), give_up_silent_hosts);
     let mut json = outcome.json();
     json["changes"] = json!(changes);
     out.print(json, &[changes, vec![outcome.text()]].concat().join("\n"));
