@@ -210,3 +210,12 @@ The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill'
 
 `a_second_process_that_came_first_is_refused_once_the_listed_one_runs` demanded that the clone be admitted while it ran alone, which is what was left of [O1803](bugs/o1803-clone-takes-a-hosts-place.md).
 Its successor demands that the clone is refused then, and again once the listed process runs. Its last demands are unchanged.
+
+## A majority that restarts beside a silent host
+
+These cases restart most hosts, leave another down, and then change the layout or retire a key. That is now [refused](restarts-and-old-disks.md), so they give `--give-up-silent-hosts`, which waives nothing else. Their faults and demands are unchanged.
+
+- `retirement_drops_a_revocation` (three), `retirement_out_of_reach` (three), `revocation_undoes_a_layout` (two), `revocation_undoes_a_service:made_on_one_host_that_is_cut_off`, and `emptied_host_in_a_majority:stations_bring_an_old_disk_up_to_date`.
+- `first_stations_miss_a_save` (three), in an `apply` before `add-stations`.
+
+The two cases of `confirmed_change_is_dropped` that lose the other host repeat an `apply` before they stop the stations, since the restarted hosts must hear from those too. That comes after their demand that the lost host's doubt ends by itself.

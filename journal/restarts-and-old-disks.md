@@ -8,7 +8,7 @@ No disk can show that it is old. But a disk can be swapped only while its proces
 1. A host that starts on a used disk is *in doubt*, as one that has lost its disk already was. It is one more bit, in memory.
 2. The doubt ends once it has compared with half of the hosts that have none, since every majority includes one of those. It also ends once it has heard from every host and station.
 3. A change of the layout and `retire` need half of the hosts to be free of doubt, or all of them to answer. The rules about stations apply as before.
-4. `apply --give-up-silent-hosts` skips rule 3.
+4. `--give-up-silent-hosts` skips rule 3.
 5. An `apply` that a majority takes with that flag, or with nobody missing, ends the doubt of the hosts that answered. It gives them its version in the same call.
 
 At first only the flag did rule 5. Two older cases then failed: every host had confirmed a change, and one died in the half second before the others asked it again.
@@ -22,7 +22,7 @@ A host that is revoked *after* a restart is still waited for. Its revocation dis
 | Stations begin in doubt too, and those that kept running vouch for restarted hosts | The first plan. It spares the flag when one host of three is dead and another restarts. But a change that all three confirmed while the stations were cut off is still dropped. And a station that restarts beside a dead host would need the flag, although both other hosts had kept running |
 | No comparing between hosts: the command asks everybody, and ends the doubt | No new traffic. But a dead host would need the flag after any upgrade, however long ago |
 | A first start begins in doubt too | It closes the first gap below. But a new cluster could not change until all of its hosts had run, and a host that died in the first second would need the flag |
-| A flag on each of `apply`, `add-stations` and `retire` | One is enough, because it ends the doubt, and needs no edit |
+| The flag only on `apply`, since it ends the doubt and needs no edit | Enough for `add-stations`. But `apply` takes up what hosts and stations have, and after a leak that may be the thief's. So `retire` has it too |
 | End the doubt with `RecordConfirmation` | No new message. But a repeated `apply` sends that without asking whether anybody is missing |
 
 The doubt travels in the messages that a host with a lost disk already sent, so the rule holds before `cluster raise 7`. The one new call goes only to hosts whose build has it.

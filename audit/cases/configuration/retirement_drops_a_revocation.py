@@ -12,8 +12,7 @@ def retire_through_the_others(cluster, new_key):
     """Returns whether the revocation that only host 0 had is still in force."""
     cluster.kill(0)
     cluster.start(1, 2)
-    changes.give_up_silent_hosts(cluster)
-    cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key)
+    cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key, changes.GIVE_UP)
     cluster.start(0)
     return wait(lambda: json.loads(cluster.operate("cluster", "show", "--json"))["revoked"]["credentials"], 10)
 
@@ -41,10 +40,9 @@ def made_through_such_a_host_before_the_key_was_added():
     need(all("in force on 1 host" in it.text for it in attempts), attempts)
     cluster.kill(0)
     cluster.start(1, 2)
-    changes.give_up_silent_hosts(cluster)
     new_key = changes.add_key(cluster)
     changes.renew_all(cluster, new_key, running=(1, 2))
-    cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key)
+    cluster.operate("cluster", "authority", "retire", "--force", "--key", new_key, changes.GIVE_UP)
     is_kept = REVOKE[-1] in cluster.file.read_text()
     demand(is_kept or all(it.status == 1 for it in attempts), "the revocation was confirmed, and the retirement dropped it")
 

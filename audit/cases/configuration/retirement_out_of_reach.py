@@ -61,11 +61,10 @@ def as_the_rest_see_it(cluster, operator):
 
 
 def replace_the_key(cluster):
-    changes.give_up_silent_hosts(cluster)
     new_key = changes.add_key(cluster)
     machine.run("keys", "renew", "--key", new_key, *(cluster.directory / f"host-{host}.credential" for host in MOST))
     cluster.reload(*MOST)
-    changes.without_a_majority(cluster, *RETIRE, "--key", new_key)
+    changes.without_a_majority(cluster, *RETIRE, "--key", new_key, changes.GIVE_UP)
 
 
 def reissue(cluster):

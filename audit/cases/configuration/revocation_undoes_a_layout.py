@@ -218,8 +218,8 @@ def changes_without_a_majority_that_have_higher_numbers():
         need("in force on 2 hosts" in done.text, done.text)
     cluster.kill(0, 1)
     cluster.start(2, 3, 4)
-    changes.give_up_silent_hosts(cluster)
-    add_site(cluster, "north")
+    changes.edit(cluster.file, '"farm"', '"farm", "north"')
+    cluster.operate("cluster", "apply", changes.GIVE_UP)
     cluster.start(0, 1)
     demand("north" in sites(cluster), "the site was confirmed, and a change without a majority removed it")
     cluster.operate("cluster", "apply", file=bob)
@@ -233,9 +233,8 @@ def removed_hosts_stop_counting_once_that_is_confirmed():
     cluster.operate("cluster", "apply")
     cluster.kill(*cluster.hosts)
     cluster.start(0, 1)
-    changes.give_up_silent_hosts(cluster)
     changes.edit(cluster.file, '"farm"', '"farm", "north"')
-    done = cluster.attempt("cluster", "apply")
+    done = cluster.attempt("cluster", "apply", changes.GIVE_UP)
     demand(done.status == 0, done.text)
 
 

@@ -6,6 +6,8 @@ import shutil
 from . import machine
 from .outcomes import need, wait_for
 
+GIVE_UP = "--give-up-silent-hosts"
+
 
 def other_operator(cluster, name):
     """The cluster file on another machine, which has the operator's files as they are now."""
@@ -26,12 +28,6 @@ def without_a_majority(cluster, *words, file=None):
     """A change that comes into force on the hosts that answer, and says that it is not confirmed."""
     done = cluster.attempt(*words, file=file)
     need(done.status == 1 and "not confirmed" in done.text and "on 0 hosts" not in done.text, done.text)
-
-
-def give_up_silent_hosts(cluster):
-    """After a majority has restarted without them. It exits with 1 if that is a bare one, and there is no station."""
-    done = cluster.attempt("cluster", "apply", "--give-up-silent-hosts")
-    need(done.status < 2, done.text)
 
 
 def apply_held_up(cluster, file, text, meanwhile):

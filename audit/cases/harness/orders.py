@@ -80,13 +80,15 @@ class Orders(http.server.ThreadingHTTPServer):
         return [order.path.removeprefix("/api") for order in self.stored]
 
 
-def name_service(cluster: Cluster, more: str = "", scheme: str = "http", app_name: str = "app") -> None:
+def name_service(
+    cluster: Cluster, more: str = "", scheme: str = "http", app_name: str = "app", flags: tuple[str, ...] = ()
+) -> None:
     """As an operator does it, while the cluster runs."""
     write_secret(cluster, TOKEN)
     url = f"{scheme}://{cluster.ground_ip}:{PORT}/api"
     with cluster.file.open("a") as file:
         file.write(f'\n[services.orders]\nurl = "{url}"\napps = ["{app_name}"]\nsecret = "orders-token"\n{more}\n')
-    cluster.operate("cluster", "apply")
+    cluster.operate("cluster", "apply", *flags)
 
 
 def write_secret(cluster: Cluster, token: str) -> None:

@@ -81,6 +81,5 @@ def stations_bring_an_old_disk_up_to_date():
     confirm_without_host_2(cluster, *REVOKE, file=bob)
     shutil.copytree(cluster.directory / "old", cluster.data(1))
     cluster.start(1, 2)
-    changes.give_up_silent_hosts(cluster)
-    cluster.operate(*retire)
+    cluster.operate(*retire, changes.GIVE_UP)
     demand(FINGERPRINT in cluster.file.read_text(), "the confirmed revocation was dropped")

@@ -27,7 +27,7 @@ def upgraded(*flags):
     releases.install(cluster, first.directory / "data")
     cluster.start(*running, "t0")
     wait_for(lambda: cluster.state(session) == "unconfirmed", "the recovery", 0.2)
-    changes.give_up_silent_hosts(cluster)
+    cluster.operate("cluster", "apply", changes.GIVE_UP)
     cluster.attempt("cluster", "add-stations", "--wait", "0s", *flags)
     cluster.stations.install(*STATIONS)
     cluster.stations.start(*STATIONS)

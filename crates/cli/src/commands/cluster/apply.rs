@@ -71,7 +71,9 @@ pub fn diff(out: &OperatorArgs, path: Option<&Path>) -> Result<ExitCode> {
         review(&mut operator, path.unwrap_or(out.cluster_path()))?;
     if !only_merges && !file.has_layout_of(&operator.cluster().file) {
         mistakes.extend(match operator.check_majority(&operator.quorum(), &answering) {
-            Ok(()) => require_witnesses(&mut operator, &answering).err().map(|silent| silent.to_string()),
+            Ok(()) => {
+                require_witnesses(&mut operator, &answering, false).err().map(|silent| silent.to_string())
+            }
             Err(few) => Some(format!("{few} answer. {MAJORITY_ADVICE}")),
         });
     }

@@ -41,6 +41,11 @@ pub enum Step {
         /// Retire it even if half of the hosts or more are silent. Changes that no host or station that answers has are lost, so it exits with 1
         #[arg(long, requires = "force")]
         without_majority: bool,
+        // As for `apply`, which after a leak could sign the holder's changes. See journal/restarts-and-old-disks.md.
+        /// Do not wait for silent hosts after others have restarted. If disks have been put back, a confirmed change that
+        /// only the silent hosts have is lost
+        #[arg(long, requires = "force")]
+        give_up_silent_hosts: bool,
         /// What to do with changes that the hosts have and the cluster file lacks. Without this they are only listed
         #[arg(long, value_name = "CHOICE")]
         other_changes: Option<OtherChanges>,
@@ -67,8 +72,8 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, step: Step) -> Result<ExitCod
     );
     let outcome = match step {
         Step::Add { new_key } => add(&mut change, &new_key)?,
-        Step::Retire { force, without_majority, other_changes } => {
-            retire(&mut change, force, without_majority, other_changes, out)?
+        Step::Retire { force, without_majority, give_up_silent_hosts, other_changes } => {
+            retire(&mut change, force, without_majority, give_up_silent_hosts, other_changes, out)?
         }
     };
     out.print(outcome.json(), &outcome.text());
@@ -107,6 +112,7 @@ fn retire(
     change: &mut Change,
     force: bool,
     without_majority: bool,
+    gives_up_silent_hosts: bool,
     other_changes: Option<OtherChanges>,
     out: &OperatorArgs,
 ) -> Result<Outcome> {
@@ -145,7 +151,7 @@ fn retire(
         "nothing was changed. Renew these under the new key, or use --force:\n{}",
         cut_off.join("\n")
     );
-    let lacks_stations = match require_every_station(&mut change.operator, &compared) {
+    let lacks_stations = match require_every_station(&mut change.operator, &compared, gives_up_silent_hosts) {
         Err(silent) if !without_majority => return Err(silent),
         heard => heard.is_err(),
     };
@@ -176,10 +182,14 @@ fn retire(
 }
 
 /// What a station passes on may list more stations, which may have confirmed a later change.
-fn require_every_station(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
+fn require_every_station(
+    operator: &mut Operator,
+    hosts: &[ProcessId],
+    gives_up_silent_hosts: bool,
+) -> Result<()> {
     while operator.may_lack_a_change(hosts) {
         let asked = operator.cluster().file.book.stations.clone();
-        require_witnesses(operator, hosts)?;
+        require_witnesses(operator, hosts, gives_up_silent_hosts)?;
         operator.collect_from(hosts);
         if operator.cluster().file.book.stations.is_subset(&asked) {
             break;

@@ -62,8 +62,7 @@ impl LayoutChange {
         if let (true, Err(few)) = (self.needs_majority, operator.check_majority(&quorum, &hosts)) {
             bail!("nothing was changed, because {few} answer. {MAJORITY_ADVICE}");
         }
-        let require = if self.gives_up_silent_hosts { require_stations } else { require_witnesses };
-        let has_heard_enough = match require(operator, &hosts) {
+        let has_heard_enough = match require_witnesses(operator, &hosts, self.gives_up_silent_hosts) {
             Err(silent) if self.needs_majority => return Err(silent),
             heard => heard.is_ok(),
         };
@@ -122,14 +121,21 @@ impl Checked {
 }
 
 /// Fails if somebody who is silent may have a confirmed change which the majority `hosts` lack.
-pub fn require_witnesses(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
+pub fn require_witnesses(
+    operator: &mut Operator,
+    hosts: &[ProcessId],
+    gives_up_silent_hosts: bool,
+) -> Result<()> {
     require_stations(operator, hosts)?;
+    if gives_up_silent_hosts {
+        return Ok(());
+    }
     let silent = operator.hosts_missing_beside(hosts);
     ensure!(
         silent.is_empty(),
         "nothing was changed, because hosts have restarted, and cannot tell whether their disks are old until they hear \
-         from these: {}. Start those. If they are gone for good, or no disk has been put back, run `statite cluster \
-         apply --give-up-silent-hosts`, which gives up any change that only they have",
+         from these: {}. Start those. If they are gone for good, or no disk has been put back, give \
+         --give-up-silent-hosts to `cluster apply` or to `retire --force`. Any change that only they have may then be lost",
         list(&silent)
     );
     Ok(())
