@@ -206,6 +206,36 @@ It now also accepts that host's own notice that it left for being too slow. Its 
 `lost_donor_spoils_a_sound_base:during_a_delta_sync` killed the donor 2.5 s after the sync began, and failed its set-up in CI when a sync took 1.9 s. The length depends on how far replay has got first. Hurried replay was suspected, but it begins after a second, and that sync began at 0.8.
 The link now carries 40 Mbit/s until the kill, and 200 again after it. The kill's time and the demand are the same, and a second reader found it as strict. It was not run against a build without T905's fix.
 
+## True conflicts, since O924
+
+By default a first conflict now waits 5 minutes. Four cases demand a true one sooner: `a_true_conflict_during_a_move`, `a_slow_true_conflict_is_not_doubted`, `nor_is_one_that_outlasts_a_move` and `among_allowed_values`.
+Their service is now declared with `retrying_gateway = false`. Their faults, limits and demands are unchanged. The unit tests, stories and seeded schedules of conflicts likewise pass `is_direct`, and new ones beside them check the default.
+The stories' app now keeps a failed event across an upgrade, as the membrane does.
+
+## Three cases that depended on chance, and the list of bugs
+
+| Test | Change |
+|---|---|
+| `replayed_calls_pass_the_memory_limit` (H2647) | Stricter. It restarts each host where it restarted one, and allows the limit where it allowed 1.5 times that |
+| `handover_drops_a_key_frame` (O2662) | Stricter. It demands that no frame is missed in 100 moves, where it made 30. It stops at the first miss |
+| `early_successor_is_called_late` (K2746) | The same scenario and demand, in a dry run, which uses the same `Seedings::finish` and `Seeding::judge`. It no longer covers the lab's own call of them |
+| `headset/test/fleet.test.js` | It expects the console to show that the build speaks versions 6 to 7 |
+| The README's list of bugs, in `audit/test_documents.py` | It replaces both tests of `docs/known-issues.md`. It now also covers bugs that are outside the fault model, and any whose case is expected to fail. Nothing checks which heading a bug is under |
+
+## The place of a repeated save
+
+`an_apps_sessions_are_upgraded_resumed_saved_and_closed_together` demanded that a repeated save lie beside a damaged one, which is [O2690](bugs/o2690-repeated-save-of-all-leaves-a-stale-save.md).
+It now demands that the new save has the first place and replays, and that the damaged one is still there.
+
+`own_file_is_called_a_refusal` replaces the file's `protocol` with 9, where it added a line with 7. A new cluster's file now has that line, and the case needs a version that no build speaks.
+
+## A refused request that is repeated
+
+`http_api:a_request_gives_one_session_however_it_is_repeated` made its newer session with a request that had been refused with `name_taken`. No server can tell that from a delayed copy of the request, which is [O2764](bugs/o2764-name-taken-is-followed-by-a-session.md).
+It now demands that this request is still refused, also after each station has been emptied in turn, and makes the newer session with a third key.
+
+`repeated_create_leaves_a_session:repeated_through_the_api` wanted `status` to name the first attempt unless that was gone from the list. A closed session is listed for some seconds, and `status` has nothing to say of it, so `closed` now counts as gone, as in the case's last demand.
+
 ## A clone that comes first
 
 `a_second_process_that_came_first_is_refused_once_the_listed_one_runs` demanded that the clone be admitted while it ran alone, which is what was left of [O1803](bugs/o1803-clone-takes-a-hosts-place.md).

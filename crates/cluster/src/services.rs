@@ -25,6 +25,8 @@ struct ServiceEntry {
     secret: Option<String>,
     header: Option<String>,
     scheme: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    secret_part: Option<SecretPart>,
     // It lets a secret travel over plain HTTP. There is no gain to measure. It is off because anyone on the path could read
     // the secret. Turn it on where the network itself is encrypted. See journal/services-and-their-secrets.md.
     cleartext: Option<bool>,
@@ -32,10 +34,22 @@ struct ServiceEntry {
     // key would then carry a call out twice. Turn it on where the server's documents promise to honour `Idempotency-Key`.
     // See journal/services-and-their-secrets.md.
     honours_keys: Option<bool>,
+    // With `false`, a true bare 409 reaches the app at once, and not after 5 minutes. It is not the default because a gateway's
+    // own repeat gets the same answer. Set it where nothing before the service retries. See journal/true-results.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retrying_gateway: Option<bool>,
     /// In PEM.
     certificates: Option<String>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     headers: BTreeMap<String, String>,
+}
+
+/// The half of `USER:PASSWORD` that answers must not repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SecretPart {
+    User,
+    Password,
 }
 
 impl Service {
@@ -64,8 +78,27 @@ impl Service {
         self.0.scheme.as_deref().unwrap_or(usual)
     }
 
+    /// Whether its secret is `USER:PASSWORD`.
+    pub fn is_basic(&self) -> bool {
+        self.scheme().eq_ignore_ascii_case("Basic")
+    }
+
+    pub fn secret_part(&self) -> Option<SecretPart> {
+        self.0.secret_part
+    }
+
     pub fn honours_keys(&self) -> bool {
         self.0.honours_keys == Some(true)
+    }
+
+    /// Whether something between hosts and the service may repeat a request by itself.
+    pub fn has_retrying_gateway(&self) -> bool {
+        self.0.retrying_gateway != Some(false)
+    }
+
+    /// A build of version 6 would refuse the whole file.
+    pub(crate) fn needs_version_7(&self) -> bool {
+        self.0.retrying_gateway.is_some() || self.0.secret_part.is_some()
     }
 
     /// The headers that the operator adds to each call, besides the secret's.
@@ -94,6 +127,13 @@ pub fn service_for<'a>(
             Err(format!("the app `{app}` calls `{name}`, and the cluster file has no `[services.{name}]`"))
         }
     }
+}
+
+/// Whether the service at a manifest's `address` is declared to have no retrying gateway, by every entry with that `url`.
+pub fn is_direct(services: &Services, address: &str) -> bool {
+    let Ok(url) = Url::parse(address) else { return false };
+    let entries = services.values().filter(|it| it.address() == url.as_str().trim_end_matches('/'));
+    entries.map(Service::has_retrying_gateway).max() == Some(false)
 }
 
 fn is_hash(app: &str) -> bool {
@@ -140,6 +180,9 @@ impl TryFrom<ServiceEntry> for Service {
         match service.secret() {
             None if service.0.header.is_some() || service.0.scheme.is_some() => {
                 Err("`header` and `scheme` need a `secret`")
+            }
+            _ if service.secret_part().is_some() && !service.is_basic() => {
+                Err("`secret_part` needs `scheme = \"Basic\"`")
             }
             Some(name) if !is_word(name) => {
                 Err("`secret` must be a file's name, of letters, digits, `-`, `_` and `.`")
@@ -191,12 +234,21 @@ mod tests {
             ("https://h", "secret = '../host.credential'", "`secret`"),
             ("https://h", "secret = 't'\nheader = 'a: b'", "`header`"),
             ("https://h", "secret = 't'\nheader = 'Idempotency-Key'", "hosts set"),
+            ("https://h", "secret = 't'\nsecret_part = 'user'", "Basic"),
             ("https://h", "headers.Host = 'other'", "`headers`"),
             ("https://h", "certificates = 'authority.pem'", "PEM"),
         ] {
             assert!(parse(url, more).unwrap_err().message().contains(word), "{url} {more}");
         }
         assert_eq!(parse("http://127.0.0.1:81/", "secret = 't'").unwrap().address(), "http://127.0.0.1:81");
+    }
+
+    #[test]
+    fn a_service_may_have_a_retrying_gateway_unless_its_own_address_is_declared_not_to() {
+        let services = |more| Services::from([("s".into(), parse("https://h/api/", more).unwrap())]);
+        let declared = services("retrying_gateway = false");
+        assert!(is_direct(&declared, "https://H:443/api") && !is_direct(&declared, "https://h/other"));
+        assert!(!is_direct(&services(""), "https://h/api"));
     }
 
     #[test]

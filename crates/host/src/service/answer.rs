@@ -40,14 +40,6 @@ fn is_no_answer(status: u16) -> bool {
 
 /// Reads at most one byte more than an app can be given. After an error, `body` has what came before it.
 pub(super) fn read_body(response: &mut Response<Body>, body: &mut Vec<u8>) -> io::Result<()> {
-    read_at_most(MAX_PAYLOAD + 1, response, body)
-}
-
-pub(super) fn read_at_most(
-    limit: usize,
-    response: &mut Response<Body>,
-    body: &mut Vec<u8>,
-) -> io::Result<()> {
     if response.headers().contains_key(UNKNOWN_LENGTH) {
         return Err(io::Error::other("the answer's Content-Length is not one number"));
     }
@@ -58,10 +50,10 @@ pub(super) fn read_at_most(
         [coding] if coding == "gzip" || coding == "x-gzip" => Box::new(MultiGzDecoder::new(sent)),
         _ => return Err(io::Error::other("the answer's Transfer-Encoding is unknown")),
     };
-    decoded.take(limit as u64).read_to_end(body).map(drop)
+    decoded.take(MAX_PAYLOAD as u64 + 1).read_to_end(body).map(drop)
 }
 
-pub(super) fn read_effect(number: Seq, response: &mut Response<Body>) -> ServiceAnswer {
+pub(super) fn read_effect(number: Seq, is_direct: bool, response: &mut Response<Body>) -> ServiceAnswer {
     let mut body = Vec::new();
     let error = read_body(response, &mut body).err();
     let (status, retry_after) = (response.status().as_u16(), retry_after(response));
@@ -73,7 +65,9 @@ pub(super) fn read_effect(number: Seq, response: &mut Response<Body>) -> Service
         false => ServiceAnswer::Effect { number, status, body: body.into() },
     };
     let answer = match says_running || CONFLICTS.contains(&status) {
-        true => ServiceAnswer::Conflict { answer: answer.into(), status, says_running, retry_after },
+        true => {
+            ServiceAnswer::Conflict { answer: answer.into(), status, says_running, is_direct, retry_after }
+        }
         false => answer,
     };
     if error.is_some() { ServiceAnswer::Broken(answer.into()) } else { answer }

@@ -90,6 +90,12 @@ impl History {
         Ok(history)
     }
 
+    /// The session's own entries begin at this version.
+    pub fn at(mut self, version: statite_protocol::ProtocolVersion) -> Self {
+        self.jobs.on_version(version);
+        self
+    }
+
     pub fn end(&self) -> Position {
         self.end
     }
@@ -116,6 +122,10 @@ impl History {
 
     pub fn extend(&mut self, entry: &Entry, requests: &OperatorRequests) -> Checked {
         self.end = entry.position;
+        if let (EntryKind::Crew, Ok(crew)) = (entry.kind, wire::decode::<statite_protocol::Crew>(&entry.data))
+        {
+            self.jobs.on_version(crew.version);
+        }
         if entry.kind != EntryKind::Turns || entry.data.is_empty() {
             return Ok(());
         }
