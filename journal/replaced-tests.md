@@ -240,6 +240,7 @@ It now demands that this request is still refused, also after each station has b
 
 `a_second_process_that_came_first_is_refused_once_the_listed_one_runs` demanded that the clone be admitted while it ran alone, which is what was left of [O1803](bugs/o1803-clone-takes-a-hosts-place.md).
 Its successor demands that the clone is refused then, and again once the listed process runs. Its last demands are unchanged.
+`revoking_a_key_or_a_host_or_retiring_an_authority_closes_its_connections_and_no_other` had a host call from an address that the book lacks. Its callers now use the listed one, with the same demands.
 
 ## A majority that restarts beside a silent host
 

@@ -121,12 +121,15 @@ fn revoking_a_key_or_a_host_or_retiring_an_authority_closes_its_connections_and_
         (new.host(A), Trust { revoked_hosts: [A].into(), ..both.clone() }, "revoked"),
         (world.key.operator(), new.authority().into(), "not issued by an authority"),
     ] {
-        let mut caller = Party::new(trusting(world.caller(credential.clone())));
+        // A host is admitted only from its own address.
+        let start = || Party::new(trusting(Config { credential: credential.clone(), ..world.host(A) }));
+        let mut caller = start();
         assert_eq!(call(&mut caller, &mut host), Ok(()));
         shared.set_cluster(AddressBook::clone(&book), trust);
         run([&mut caller, &mut bystander, &mut host], |[caller, ..]| rejection(caller).is_some());
         assert!(rejection(&caller).unwrap().contains(why));
-        assert!(call(&mut Party::new(trusting(world.caller(credential))), &mut host).is_err());
+        drop(caller);
+        assert!(call(&mut start(), &mut host).is_err());
     }
     assert_eq!(call(&mut bystander, &mut host), Ok(()));
     assert!(!bystander.was_disconnected());
