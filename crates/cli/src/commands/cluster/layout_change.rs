@@ -134,8 +134,8 @@ pub fn require_witnesses(
     ensure!(
         silent.is_empty(),
         "nothing was changed, because hosts have restarted, and cannot tell whether their disks are old until they hear \
-         from these: {}. Start those. If they are gone for good, or no disk has been put back, give \
-         --give-up-silent-hosts to `cluster apply` or to `retire --force`. Any change that only they have may then be lost",
+         from these: {}. Start those. If they are gone for good, or no disk has been put back, give up any change that \
+         only they have. `cluster apply` and `retire --force` do that with:\n--give-up-silent-hosts",
         list(&silent)
     );
     Ok(())
