@@ -1,5 +1,6 @@
 //! Ordinary faults need nobody: after a power cut that harms at most one host's disk, a session reopens within 5 s of its
-//! crew and its stations being up, whichever clients have left and whichever other hosts are dead.
+//! crew and its stations being up, whichever clients have left and whichever other hosts are dead. If the cut both harms a
+//! disk and restarts a station, that time includes the operator's word that the other disks are current.
 
 use std::time::Duration;
 

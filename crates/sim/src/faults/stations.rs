@@ -117,6 +117,7 @@ impl World {
     }
 
     fn stop_station(&mut self, number: usize, fault: StationFault) {
+        self.faults.has_restarted_a_station = true;
         let station = &mut self.stations[number];
         if fault == StationFault::Kill {
             return station.process.kill();
