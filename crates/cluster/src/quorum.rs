@@ -281,7 +281,7 @@ mod tests {
             let heard = Heard::of(&some.processes(), &(0..in_doubt).map(HostId).collect());
             Vec::from_iter(Quorum::of(&all).awaited_beside(&heard).into_iter().map(|it| it.0))
         };
-        assert_eq!([awaited(3, 2, 0), awaited(3, 3, 3), awaited(4, 3, 1), awaited(5, 4, 1)], [[]; 4]);
+        assert_eq!([awaited(3, 2, 0), awaited(3, 3, 3), awaited(4, 3, 1), awaited(5, 4, 1)], [[0; 0]; 4]);
         assert_eq!([awaited(3, 2, 1), awaited(4, 3, 2), awaited(5, 4, 2)], [[2], [3], [4]]);
     }
 
