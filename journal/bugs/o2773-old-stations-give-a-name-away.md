@@ -2,7 +2,7 @@ Open. **O2773: `session list` hides an open session and exits with 0, and a seco
 
 - **Trigger.** Both stations are put back to backups from before the session, while its crew is out of reach.
 - **Cause.** `Operator::unheard` in `crates/admin/src/names.rs` counts hosts that have set only if records are known to be lost. Old stations do not know that.
-- **Suggested fix.** None has been tried. Counting those hosts whenever no station has run since they set would catch it, and make creations wait for dead hosts more often.
+- **Suggested fix.** None has been built. Counting those hosts whenever no station has run since they set would catch it, and make creations wait for dead hosts more often. [Keeping names on hosts](../names-and-closes-on-hosts.md) would not.
 
 Found by a model, on real processes at `58693543`.
 

@@ -2,7 +2,7 @@ Open. **O2778: a closed session serves again with no operator's word, and acknow
 
 - **Trigger.** Its first crew and both stations are put back to backups, while its last crew is down.
 - **Cause.** The recovery does not wait for the three silent hosts, which have its tombstones. `gap_hiding_an_end` guards only `resume`.
-- **Suggested fix.** None has been tried. Store a close on a majority of the hosts too, and have a station that restarts read it back.
+- **Suggested fix.** None has been built. [Keeping names and closes on hosts](../names-and-closes-on-hosts.md) has a design. It cannot pass this case unless a recovery also waits while half of all hosts are silent.
 
 Found by a model, on real processes at `58693543`.
 
