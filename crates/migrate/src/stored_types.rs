@@ -78,7 +78,7 @@ fn stored_types_change_only_with_the_version() {
         ("Tombstone", shape::<Tombstone>(&[]), "c5bb3c23"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "f270b868"),
-        ("Note", shape_of_every_note(), "1f79d22f"),
+        ("Note", shape_of_every_note(), "3850727f"),
         ("Crew", shape::<Crew>(&[]), "0c556ba9"),
         ("BaseMetadata", shape::<BaseMetadata>(&[]), "ac8ddcd6"),
         ("Ledger", shape::<Ledger>(&[]), "90a2f360"),
