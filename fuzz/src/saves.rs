@@ -68,6 +68,7 @@ fn save_after(entries_in_base: usize) -> Vec<u8> {
         committed: through.index,
         reformed: Term(0),
         short_of: None,
+        version: <_>::default(),
     };
     // It lists no file, so that no hash hides a change to one.
     let body = wire::encode(&(saved, Vec::<()>::new()));

@@ -204,3 +204,20 @@ def a_save_of_the_last_release() -> None:
     cluster.operate("session", "restore", "job", "--from", earlier.directory / "save", "--original-will-never-run")
     kept = apps.note_count(cluster.client("job").must_be_answered(apps.note("next"))) - 1
     demand(kept == count, f"the restored session has {kept} of {count} notes")
+
+
+@case("upgrades", seconds=40, cores=1)
+def a_raised_save_waits_for_an_upgrade() -> None:
+    upgrade = Upgrade(6)
+    save = upgrade.cluster.directory / "save"
+    upgrade.roll(7, upgrade.processes)
+    upgrade.raise_version()
+    upgrade.cluster.operate("session", "save", "first", "--out", save)
+
+    os.environ["STATITE"] = RELEASED
+    earlier, words = Cluster(), ["session", "restore", "first", "--from", save, "--original-will-never-run"]
+    told = earlier.attempt(*words, "--accept-divergence")
+    demand(told.status == 2 and "version 7" in told.text, f"the last release does not refuse it: {told.text}")
+    os.environ["STATITE"] = upgrade.binaries[7]
+    told = earlier.attempt(*words)
+    demand(told.status == 2 and "cluster raise 7" in told.text, f"a cluster at version 6 does not refuse it: {told.text}")

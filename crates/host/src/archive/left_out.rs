@@ -109,6 +109,7 @@ impl Archive {
             committed: Index(0),
             reformed: it.reformed,
             short_of: None,
+            version: it.spec.first_version,
         };
         self.finish(&saved, &Vec::from_iter(files.iter().map(String::as_str))).map(|()| saved)
     }

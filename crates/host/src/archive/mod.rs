@@ -114,6 +114,9 @@ pub struct Saved {
     pub reformed: Term,
     /// Where the most advanced log ends, if damage kept the save from getting there.
     pub short_of: Option<Position>,
+    /// The session's. A build or a cluster that lacks this version could not read all of its state.
+    #[serde(default, with = "statite_protocol::wire::since7")]
+    pub version: statite_protocol::ProtocolVersion,
 }
 
 #[derive(Clone)]

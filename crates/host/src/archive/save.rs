@@ -250,6 +250,7 @@ impl Archive {
             committed,
             reformed: plan.reformed,
             short_of,
+            version: session.holders.iter().map(|(_, it)| it.crew.version).max().unwrap_or_default(),
         };
         self.finish(&saved, &files).map(|()| saved)
     }

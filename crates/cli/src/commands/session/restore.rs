@@ -83,6 +83,12 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
     let mut state = replay(&args)?;
     doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
     let mut survey = survey_once_settled(operator, &args)?;
+    let (saved_at, cluster_at) = (state.saved.version, operator.cluster().file.protocol);
+    ensure!(
+        saved_at <= cluster_at,
+        "nothing was restored, because the save is of protocol version {saved_at}, and this cluster is at {cluster_at}. \
+         Finish its upgrade with `statite cluster raise {saved_at}`"
+    );
     state.term = state.term.max(operator.last_term(&survey, state.saved.spec.id()));
     ensure_app_may_call(&operator.cluster().file.services, &state.bundle, APPLY_IT)?;
     let original = &state.saved.spec.clone();
