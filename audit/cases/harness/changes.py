@@ -6,6 +6,8 @@ import shutil
 from . import machine
 from .outcomes import need, wait_for
 
+GIVE_UP = "--give-up-silent-hosts"
+
 
 def other_operator(cluster, name):
     """The cluster file on another machine, which has the operator's files as they are now."""
