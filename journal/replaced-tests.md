@@ -249,7 +249,6 @@ It now demands that this request is still refused, also after each station has b
 
 `repeated_create_leaves_a_session:repeated_through_the_api` wanted `status` to name the first attempt unless that was gone from the list. A closed session is listed for some seconds, and `status` has nothing to say of it, so `closed` now counts as gone, as in the case's last demand.
 
-<<<<<<< HEAD
 ## With the account of a close
 
 Nobody else has checked these yet.
@@ -262,7 +261,7 @@ Nobody else has checked these yet.
 | `close_hides_unread_lines` | That a plain close drops unread lines and exits with 0 | That it exits with 0 only if all were read. The client's ending is the same |
 | The simulator's operator | Gave up an `unsaved` session for a failed app, call or last turn | Also for jobs that are left, or a call that the close did not send. Any other `unsaved` still fails the run |
 | `failed_close_with_save_cancels_the_last_turn:after_ctrl_c` | Raced the command with SIGINT, which a run in the background ignores | Holds the command at its first step by stopping the stations, and ends it with SIGTERM |
-=======
+
 ## A clone that comes first
 
 `a_second_process_that_came_first_is_refused_once_the_listed_one_runs` demanded that the clone be admitted while it ran alone, which is what was left of [O1803](bugs/o1803-clone-takes-a-hosts-place.md).
@@ -277,4 +276,3 @@ These cases restart most hosts, leave another down, and then change the layout o
 - `first_stations_miss_a_save` (three), in an `apply` before `add-stations`.
 
 The two cases of `confirmed_change_is_dropped` that lose the other host repeat an `apply` before they stop the stations, since the restarted hosts must hear from those too. That comes after their demand that the lost host's doubt ends by itself.
->>>>>>> main
