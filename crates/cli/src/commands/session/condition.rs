@@ -25,9 +25,13 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         ),
         Some(State::Unsaved) => format!("an operator, because {}", why_unsaved(session)),
         Some(State::Finishing) => {
-            let Debts { requests, work, .. } = Debts::of(&session.status().owed());
-            let open = [requests, work].concat();
-            format!("its app to be given its last results{}", if open.is_empty() { String::new() } else { format!(", with {}", list(open)) })
+            let Debts { awaited, work, .. } = Debts::of(&session.status().owed());
+            let parts = [
+                (!awaited.is_empty()).then(|| format!("the outside service to answer {}", awaited.join(" and "))),
+                Some("its app to be given its last results".into()),
+                (!work.is_empty()).then(|| format!("it has {}", work.join(" and "))),
+            ];
+            Vec::from_iter(parts.into_iter().flatten()).join(", and ")
         }
         Some(State::Suspended { position, event, why }) => {
             format!("an operator, because the app failed on {event}, in entry {position}: {}", printable(why))
