@@ -39,10 +39,17 @@ impl OperatorArgs {
         &self.cluster
     }
 
-    /// Prints a message before acting. With `--json` it goes to standard error.
+    /// Prints a message before acting. With `--json` it prints nothing, so the result must have the information.
     pub fn say(&self, text: &str) {
+        if !self.json {
+            output::print(text);
+        }
+    }
+
+    /// The same for what the result lacks. With `--json` it goes to standard error.
+    pub fn warn(&self, text: &str) {
         if self.json {
-            eprintln!("{text}");
+            eprintln!("Warning: {text}");
         } else {
             output::print(text);
         }

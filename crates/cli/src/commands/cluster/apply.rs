@@ -130,7 +130,7 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, args: Args) -> Result<ExitC
     let may_add_stations = changes.is_empty() || !file.book.stations.is_subset(&known.file.book.stations);
     let mut outcome = match () {
         () if only_merges => {
-            out.say(ONLY_MERGES);
+            out.warn(ONLY_MERGES);
             let merged = change.amend(|_| ())?;
             change.confirm_after(merged)?
         }

@@ -157,7 +157,7 @@ impl<'a> Change<'a> {
                 );
                 return Ok(change);
             }
-            out.say(
+            out.warn(
                 "The cluster file has a sky or addresses that could strand a session, and no host that answers has \
                  them. Those of the hosts are kept, unless a silent host returns with the file's",
             );
@@ -166,7 +166,7 @@ impl<'a> Change<'a> {
             change.operator.use_cluster(theirs);
             change.amend(|file| _ = file.revoked.extend(&revoked))?;
         } else if keeps_theirs {
-            out.say("The cluster file has a version that no host has. The hosts' sky, addresses, services and apps are kept");
+            out.warn("The cluster file has a version that no host has. The hosts' sky, addresses, services and apps are kept");
             // This counts as a change of layout, so it must not overtake another operator's either.
             let from = own.configuration.layout_origin().filter(|_| !own.file.has_layout_of(&theirs.file));
             change.replaced = from;
@@ -214,7 +214,7 @@ impl<'a> Change<'a> {
         if file.next_authority.is_none() || differences(&own, &file).is_empty() {
             return self.commit(file);
         }
-        self.out.say("The hosts have changes that the cluster file lacks. They stay in force, and `retire` will list them");
+        self.out.warn("The hosts have changes that the cluster file lacks. They stay in force, and `retire` will list them");
         if self.key.authority() != file.authority {
             file.revoked.clone_from(&own.revoked);
         }

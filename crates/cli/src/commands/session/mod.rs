@@ -103,7 +103,7 @@ Examples:
 
 pub fn run(Args { action, operator: out }: Args) -> Result<ExitCode> {
     let operator = &mut out.connect()?;
-    let context = &Context { cluster_path: out.cluster_path(), say: &|text| out.say(text) };
+    let context = &Context { cluster_path: out.cluster_path(), say: &|text| out.warn(text) };
     let print = |outcome: Outcome| {
         out.print(outcome.json, &outcome.text);
         exit::verdict(outcome.is_success)

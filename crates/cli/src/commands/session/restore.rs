@@ -81,7 +81,7 @@ pub struct Args {
 pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<ExitCode> {
     // Replay first. It takes time, and the survey of hosts should be as recent as possible.
     let mut state = replay(&args)?;
-    doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.say(&doubtful_bases::explain(kept)));
+    doubtful_bases::kept_in(&args.from).iter().for_each(|kept| out.warn(&doubtful_bases::explain(kept)));
     let mut survey = survey_once_settled(operator, &args)?;
     let (saved_at, cluster_at) = (state.saved.version, operator.cluster().file.protocol);
     ensure!(
