@@ -31,6 +31,8 @@ use crate::{
 /// How often connections to other members' hosts are checked, and so how soon one to a restarted host is made
 /// again.
 const GREET_EVERY: Duration = Duration::from_secs(1);
+/// The time that a host that is leaving has to pass on the answer to its last request.
+const PASS_ON_WITHIN: Duration = Duration::from_secs(2);
 /// How often a host that is leaving checks whether it can stop.
 const DRAIN_CHECK: Duration = Duration::from_millis(50);
 
@@ -44,6 +46,8 @@ pub struct Driver {
     greet_at: Time,
     /// When the host stops at the latest, and when it next checks whether it can stop sooner.
     leaving: Option<(Time, Time)>,
+    /// Until when it stays for an answer, whatever its time. `None` once it is to stop at once.
+    calling_until: Option<Time>,
 }
 
 impl Driver {
@@ -57,6 +61,7 @@ impl Driver {
             needs: Vec::new(),
             greet_at: Time::NEVER,
             leaving: None,
+            calling_until: Some(Time::ZERO),
         }
     }
 
@@ -224,7 +229,9 @@ impl Driver {
     /// Hands over every session, and has the host stop when that is done or `time` is up. With zero time, it stops
     /// without handing over.
     pub fn leave_within(&mut self, now: Time, time: Duration) {
-        if !time.is_zero() {
+        if time.is_zero() {
+            self.calling_until = None;
+        } else {
             self.node.operate(now, Request::Drain(true));
         }
         let latest = self.leaving.map_or(Time::NEVER, |(latest, _)| latest).min(now + time);
@@ -232,11 +239,18 @@ impl Driver {
     }
 
     /// Once the host should stop, returns how many sessions still depend on its vote or its data.
+    ///
+    /// It stays beyond its time for a request that it made before a handover, whose answer no other host can get. Those end
+    /// by themselves.
     pub fn has_left(&mut self, now: Time) -> Option<usize> {
         let (latest, _) = self.leaving.filter(|&(_, check_at)| now >= check_at)?;
         self.leaving = Some((latest, now + DRAIN_CHECK));
         let sessions = self.status(now).sessions;
-        let needed = sessions.iter().filter(|held| held.needs_host()).count();
-        (needed == 0 || now >= latest).then_some(needed)
+        let needed = Vec::from_iter(sessions.iter().filter(|held| held.needs_host()));
+        if needed.iter().any(|held| self.node.is_finishing_a_request(now, held.session)) {
+            self.calling_until = self.calling_until.and(Some(now + PASS_ON_WITHIN));
+        }
+        let latest = latest.max(self.calling_until.unwrap_or(Time::ZERO));
+        (needed.is_empty() || now >= latest).then_some(needed.len())
     }
 }

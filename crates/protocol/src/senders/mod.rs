@@ -64,6 +64,10 @@ impl Senders {
         self.0.is_empty()
     }
 
+    pub fn have_open_request(&self) -> bool {
+        self.0.values().any(|it| it.outcome.is_none() && !it.open.is_empty())
+    }
+
     pub fn get(&self, call: Seq, term: Term) -> Option<&Sender> {
         self.0.get(&(call, term))
     }
