@@ -81,6 +81,9 @@ pub struct Crew {
     /// Once this crew is committed, the session may use that version's messages and records. No later crew has a lower one.
     #[serde(default)]
     pub version: ProtocolVersion,
+    /// The latest recovery that had to do without a voter's disk, or that followed an unconfirmed one which had to.
+    #[serde(default, with = "wire::since7")]
+    pub short_of_a_disk: Term,
 }
 
 impl Crew {
@@ -99,6 +102,7 @@ impl Crew {
             stopped_at: SkyTime::ZERO,
             earlier_loss_accepted: Term(0),
             version: spec.first_version,
+            short_of_a_disk: Term(0),
         }
     }
 

@@ -1,6 +1,6 @@
 //! A recovered log may have been read from old disks. The session does nothing with it until every station has granted
-//! the recovery, and the other hosts, the clients and the outside service have had time to object. If no station has a
-//! mark, or anyone has seen more than the log holds, it also needs an operator.
+//! the recovery, and the other hosts, the clients and the outside service have had time to object. If the stations'
+//! marks cannot vouch for it, or anyone has seen more than the log holds, it also needs an operator.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,8 +12,8 @@ use crate::context::Context;
 use crate::member::{LocalClient, LocalClients, SealKey};
 use crate::wire::{Hello, Resume, State};
 use crate::{
-    ClientId, Clients, Crew, Dispute, HostId, Ledger, Note, Objection, Position, Rank, Seq, ServicePosition,
-    StationId, Term, Time,
+    ClientId, Clients, Crew, Dispute, HostId, Lasting, Ledger, Note, Objection, Position, ProtocolVersion,
+    Rank, Seq, ServicePosition, StationId, Term, Time,
 };
 
 /// How long clients that the log has as away get to object, once one client has confirmed it.
@@ -32,8 +32,10 @@ pub(super) struct Confirmation {
     unread: Vec<StationId>,
     awaited_grants: Vec<StationId>,
     /// An operator has said that the crew's disks are current, or an earlier source has confirmed them, or the log
-    /// shows that no turn can have followed it.
+    /// shows that no turn, effect or call can have followed it.
     needs_no_mark: bool,
+    /// The recovery did without a voter's disk, so one old disk among the others could hide a loss.
+    needs_witnesses: bool,
     crew_waits_until: Time,
     /// Until when others may object, and whether that time is up.
     objections_until: Option<Time>,
@@ -62,6 +64,10 @@ pub(super) struct Confirmation {
     has_open_calls: bool,
     /// The stations could not show that the log has every claim to a call, or an operator has accepted that it may not.
     may_lack_claims: bool,
+    /// An earlier source has logged that an operator accepts a loss.
+    was_waived: bool,
+    /// What the log and the stations know, as of the last look. `None` if the session's version cannot log that.
+    lasting: Option<Lasting>,
     /// Nothing more is waited for, as of the last look.
     is_concluded: bool,
 }
@@ -75,6 +81,7 @@ impl Confirmation {
 
     pub fn new(newest: &Ledger, crew: &Crew, dispute: Dispute, crew_waits_until: Time) -> Self {
         let is_final = newest.is_final;
+        let may_send_more = newest.effects_to_call().next().is_some() || newest.owes_calls();
         Self {
             reformed: crew.reformed,
             rank: crew.rank(),
@@ -82,7 +89,8 @@ impl Confirmation {
             marks: Marks::default(),
             unread: Vec::new(),
             awaited_grants: Vec::new(),
-            needs_no_mark: is_final || crew.is_confirmed(),
+            needs_no_mark: (is_final && !may_send_more) || crew.is_confirmed(),
+            needs_witnesses: crew.short_of_a_disk > crew.confirmed,
             objections_until: None,
             has_waited: false,
             service_until: None,
@@ -99,6 +107,9 @@ impl Confirmation {
             rivals: Rivals { is_early: true, ..Rivals::default() },
             has_open_calls: newest.calls.summary().count > 0,
             may_lack_claims: crew.loss_accepted >= crew.reformed,
+            was_waived: crew.loss_accepted >= crew.reformed,
+            lasting: (crew.version >= ProtocolVersion::SEVEN)
+                .then(|| Lasting { track_jumps: newest.clients.track_jumps, ..Lasting::default() }),
             is_concluded: false,
         }
     }
@@ -148,8 +159,12 @@ impl Confirmation {
 
     pub fn read_marks(&mut self, stations: &Stations) {
         (self.marks, self.unread) = (stations.marks(self.rank), stations.unread());
+        if self.marks == Marks::Held && self.needs_witnesses && !stations.restarted().is_empty() {
+            self.marks = Marks::Unwitnessed(stations.restarted());
+        }
         self.keeps_lost_effects |= stations.is_shut_out;
-        self.may_lack_claims |= self.marks == Marks::Missing;
+        self.lasting.iter_mut().for_each(|it| it.merge(stations.recorded_lasting()));
+        self.may_lack_claims |= matches!(self.marks, Marks::Missing | Marks::Unwitnessed(_));
         let records = stations.records().filter_map(|(_, record)| record);
         self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
         if self.highest_mark > Some(self.accepted_rank()) {
@@ -183,6 +198,7 @@ impl Confirmation {
             Marks::Unread(stations) => Some(State::AwaitsStations(stations.clone())),
             _ if self.marks_agree() => None,
             Marks::Ahead(stations) => Some(State::BehindStations(stations.clone())),
+            Marks::Unwitnessed(stations) => Some(State::Unwitnessed(stations.clone())),
             marks => Some(State::Unmarked { has_stations: *marks != Marks::Unlisted }),
         }
     }
@@ -191,7 +207,7 @@ impl Confirmation {
     fn marks_agree(&self) -> bool {
         match self.marks {
             Marks::Held => true,
-            Marks::Missing => self.needs_no_mark || self.waiver.is_some(),
+            Marks::Missing | Marks::Unwitnessed(_) => self.needs_no_mark || self.waiver.is_some(),
             Marks::Ahead(_) => self.waiver.is_some(),
             Marks::Unlisted | Marks::Unread(_) => false,
         }
@@ -404,6 +420,10 @@ impl Confirmation {
         let lost = self.lost_effects.map(Note::LostEffects);
         let doubts_calls = self.has_open_calls && (self.may_lack_claims || self.waiver.is_some());
         let lost = lost.into_iter().chain(doubts_calls.then_some(Note::CallsInDoubt));
+        let lasting = self.lasting.filter(|_| self.was_waived || self.waiver.is_some());
+        let lost = lost.chain(
+            lasting.map(|it| Note::AfterLoss(Lasting { track_jumps: it.track_jumps + 1, ..it }.into())),
+        );
         let barred = self.waiver.into_iter().flat_map(|resume| resume.bar).map(Note::Barred);
         barred.chain(lost).chain([Note::Vouched(self.reformed)]).collect()
     }
