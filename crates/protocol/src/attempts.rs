@@ -313,8 +313,10 @@ impl Attempts {
         let slow = self.slow_requests(now).filter(|it| it.effect == self.effect && Some(it.term) != except);
         let last_open = slow.filter_map(|it| it.open).min();
         let lost = self.doubt.filter(|&(through, _)| self.effect <= through).map(|(_, since)| since.age(now));
-        if last_open.is_some_and(|age| age < LOST_AFTER) || (lost.is_some() && now < self.unreported_until) {
+        if last_open.is_some_and(|age| age < LOST_AFTER) {
             Overlap::Open
+        } else if lost.is_some() && now < self.unreported_until {
+            Overlap::Unreported
         } else if last_open.into_iter().chain(lost).any(|age| age < LONGEST_REQUEST) {
             Overlap::Possible
         } else {

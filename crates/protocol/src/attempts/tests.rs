@@ -103,15 +103,13 @@ fn the_words_of_a_first_refusal_count_only_behind_a_gateway() {
 
 /// O2760.
 #[test]
-fn an_elected_source_believes_no_202_or_rejection_until_earlier_ones_have_had_time_to_report() {
-    for status in [202, 422] {
-        for mut source in [elected(1), elected(1).hand_over(1, A, B)] {
-            let is_believed = [1, 2].map(|now| {
-                source.call(now, 1);
-                source.on_answer(at(now), source.term, answer(status)) == Some(answer(status))
-            });
-            assert_eq!(is_believed, [false, true]);
-        }
+fn an_elected_source_believes_no_202_until_earlier_ones_have_had_time_to_report() {
+    for mut source in [elected(1), elected(1).hand_over(1, A, B)] {
+        let is_believed = [1, 2].map(|now| {
+            source.call(now, 1);
+            source.on_answer(at(now), source.term, answer(202)) == Some(answer(202))
+        });
+        assert_eq!(is_believed, [false, true]);
     }
 }
 

@@ -12,7 +12,9 @@ pub(super) enum Overlap {
     None,
     /// One may have been running, as when its answer was lost.
     Possible,
-    /// A host was still waiting for an earlier one, or the source was too new to have heard of that.
+    /// The source was too new to have heard whether a host was still waiting for one.
+    Unreported,
+    /// A host was still waiting for an earlier one.
     Open,
 }
 
@@ -33,7 +35,8 @@ pub(super) fn judge(answer: &ServiceAnswer, overlap: Overlap, said_running: Opti
             overlap == Overlap::None || has_stopped_saying_so
         }
         ServiceAnswer::Effect { status, .. } | ServiceAnswer::Cut { status, .. } => match status {
-            202 | REJECTED_FROM.. => overlap < Overlap::Open,
+            202 => overlap < Overlap::Unreported,
+            REJECTED_FROM.. => overlap < Overlap::Open,
             _ => return Verdict::Final,
         },
         ServiceAnswer::Substitute { .. } | ServiceAnswer::Position(_) => return Verdict::Final,
