@@ -64,7 +64,7 @@ def replace_the_key(cluster):
     new_key = changes.add_key(cluster)
     machine.run("keys", "renew", "--key", new_key, *(cluster.directory / f"host-{host}.credential" for host in MOST))
     cluster.reload(*MOST)
-    changes.without_a_majority(cluster, *RETIRE, "--key", new_key)
+    changes.without_a_majority(cluster, *RETIRE, "--key", new_key, changes.GIVE_UP)
 
 
 def reissue(cluster):
