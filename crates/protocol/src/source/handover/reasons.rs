@@ -140,12 +140,16 @@ impl Handover {
         // that hears no client at all serves nobody.
         let explained = self.back_off.doubled(Trouble::Unheard, 2 * COMPLAIN_AFTER);
         let explained = if member.local_clients().is_empty() { Duration::ZERO } else { explained };
+        // Nor does lateness explain the complaint of a process whose token is being served in another.
+        let is_drowned =
+            member.local_clients().values().any(|it| it.complaint.is_some() && !it.hello.unserved);
+        let is_unserved =
+            is_drowned || self.complaints.stuck_for(now) > explained.max(HAND_OVER_AFTER_COMPLAINT);
         let is_backed_up = ctx.host.sync_times.is_behind(now) && member.consensus.is_backed_up(ctx);
         let reasons = [
             is_backed_up.then_some(Reason::BackedUp),
             (source.unanswered_for(member) > LONGEST_UNANSWERED).then_some(Reason::Unanswered),
-            (self.complaints.stuck_for(now) > explained.max(HAND_OVER_AFTER_COMPLAINT))
-                .then_some(Reason::Unserved),
+            is_unserved.then_some(Reason::Unserved),
             self.complaints.any().then_some(Reason::Late),
             source.service.better_source().map(Reason::Limping),
         ];
