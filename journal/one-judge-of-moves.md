@@ -24,7 +24,19 @@ A source that gives way to another session's memory no longer overwrites an oper
 
 ## Numbers
 
-The stories in `late_links.rs` and the sweep in `lateness_sweep.rs` print theirs.
+The figures before are those of the bugs' reports, on real processes. Those after are from virtual time, unless a case is named, and then are only the limit that it kept.
+
+| Fault | Before | After |
+|---|---|---|
+| A station 1.3 s late to every host | 42 moves in 20 s, and 6% of the inputs that are served without moves | 2 moves in 25 s, and as many inputs as without moves. The case: at most 6 moves |
+| The same, 0.3, 0.5, 0.8 and 2 s late | 11 moves in 30 s at 0.3 s, in the lab | 0, 1, 1 and 2 moves |
+| The source's ground link 0.8 s late | 7 or 8 refusals in 15 s | 1 move, no refusal, and a wait of 1.0 s |
+| The same, 1.3 s late | 14 moves, and 7 s of outages in 15 | 1 move, no refusal, and a wait of 1.0 s |
+| A queue that fills between source and crew | Refused in 21 of 56 tries, in virtual time | None |
+| Four sessions starve each other's jobs | 9 moves each in 60 s | The case: at most 2 each |
+| Three sessions and a successor that stutters | 6 to 8 moves | The case: 3 |
+
+In 48 seeds of `lateness_sweep.rs` no session moved more than once. Neither `uneven.toml` nor the 600 sessions have been run again.
 
 ## Options
 
@@ -39,6 +51,8 @@ The stories in `late_links.rs` and the sweep in `lateness_sweep.rs` print theirs
 ## Wrong guesses
 
 - A story about backlogs failed when ties between successors went the other way. It had always moved its session for no reason, as the source came back into range ([T2473](bugs/t2473-needless-move-after-a-slow-start.md)).
+- The first version took the progress in a token's hellos for that of the process that complained. But of two connections with one token, the newer is often answered only after a move, so it went unserved for 10 s ([H911](bugs/h911-older-connection-drowns-the-newer.md)'s case). Such a complaint is not held back now. That a move is needed at all is a weakness that remains.
+- A dry run with full links (`followers_behind_full_links`) stranded sessions on one of 20 seeds once followers out of range sent a few more pings. They send none now, but any change can shuffle that case.
 - [T2623](bugs/t2623-filling-queue-keeps-the-source.md) was put down to the stretched timeout. Most of it was the limping rule waiting for round trips that it did not need.
 
 ## Left alone
