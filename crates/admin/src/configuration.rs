@@ -6,10 +6,9 @@ use std::time::Duration;
 use statite_cluster::{
     Cluster, ClusterFile, Configuration, Heard, LayoutOrigin, Quorum, Signed, Stamp, TooFew,
 };
-use statite_net::{CellId, Certificate, Endpoint, HostAddress, ProcessId, StationId, Trust};
-use statite_protocol::ProtocolVersion;
+use statite_net::{CellId, Certificate, Endpoint, HostAddress, HostId, ProcessId, StationId, Trust};
 
-use statite_protocol::SiteName;
+use statite_protocol::{ProtocolVersion, SiteName};
 
 use super::{
     Call, HostInfo, Operator, OperatorError, Reply, Reservation, StationCall, StationInfo, Survey, done,
@@ -122,6 +121,53 @@ impl Operator {
         if !self.may_lack_a_change(hosts) {
             return Vec::new();
         }
+        let missing = self.await_stations_beside(hosts);
+        // Hosts that had only just restarted may have compared with their peers meanwhile.
+        self.ask_those_in_doubt(hosts);
+        if self.may_lack_a_change(hosts) { missing } else { Vec::new() }
+    }
+
+    /// The silent hosts that may be the only ones with a confirmed change, if those of `hosts` that have restarted are on
+    /// old disks.
+    pub fn hosts_missing_beside(&mut self, hosts: &[ProcessId]) -> BTreeSet<HostId> {
+        self.within(CATCHING_UP_TIME, |operator| {
+            operator.ask_those_in_doubt(hosts);
+            operator.awaited_beside(hosts).is_empty().then_some(())
+        });
+        self.awaited_beside(hosts)
+    }
+
+    fn awaited_beside(&self, hosts: &[ProcessId]) -> BTreeSet<HostId> {
+        self.quorum().awaited_beside(&Heard::of(hosts, &self.in_doubt))
+    }
+
+    /// Ends the doubt of `hosts` if they are a majority, and nobody is missing. In a large sky they may never hear every station.
+    pub fn end_doubt(&mut self, hosts: &[ProcessId], gives_up_silent_hosts: bool) {
+        let mut in_doubt = self.ask_those_in_doubt(hosts);
+        in_doubt.retain(|(_, info)| info.build.protocol.newest >= ProtocolVersion::SEVEN.0);
+        let has_heard_enough = !in_doubt.is_empty()
+            && self.check_majority(&self.quorum(), hosts).is_ok()
+            && (gives_up_silent_hosts || self.awaited_beside(hosts).is_empty())
+            && self.stations_missing_beside(hosts).is_empty()
+            && self.collect_from(hosts) == hosts;
+        if !has_heard_enough {
+            return;
+        }
+        let hosts = Vec::from_iter(in_doubt.into_iter().map(|(host, _)| host));
+        self.tell_each(&hosts, &Call::EndDoubt(self.cluster.configuration.offer()));
+    }
+
+    /// Returns those that answer, and are still in doubt.
+    fn ask_those_in_doubt(&mut self, hosts: &[ProcessId]) -> Vec<(ProcessId, HostInfo)> {
+        let is_asked = |it: &ProcessId| it.cell.is_first() && self.in_doubt.contains(&it.host);
+        let asked = Vec::from_iter(hosts.iter().copied().filter(is_asked));
+        let answers = asked.iter().zip(self.info_of(&asked)).filter_map(|(&it, info)| Some((it, info.ok()?)));
+        let (in_doubt, sure): (Vec<_>, Vec<_>) = answers.partition(|(_, info)| info.is_in_doubt);
+        sure.iter().for_each(|(it, _)| _ = self.in_doubt.remove(&it.host));
+        in_doubt
+    }
+
+    fn await_stations_beside(&mut self, hosts: &[ProcessId]) -> Vec<StationId> {
         let Cluster { file, sky, .. } = &self.cluster;
         let stations = Vec::from_iter(file.stations());
         // No silent host has what a station has lost, so there is nothing to wait for but the stations that are left.
