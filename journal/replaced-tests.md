@@ -212,13 +212,15 @@ By default a first conflict now waits 5 minutes. Four cases demand a true one so
 Their service is now declared with `retrying_gateway = false`. Their faults, limits and demands are unchanged. The unit tests, stories and seeded schedules of conflicts likewise pass `is_direct`, and new ones beside them check the default.
 The stories' app now keeps a failed event across an upgrade, as the membrane does.
 
-## Four cases that depended on chance, and the list of bugs
+## Cases that depended on chance, and the list of bugs
 
 | Test | Change |
 |---|---|
 | `replayed_calls_pass_the_memory_limit` (H2647) | Stricter. It restarts each host where it restarted one, and allows the limit where it allowed 1.5 times that |
 | `handover_drops_a_key_frame` (O2662) | Stricter. It demands that no frame is missed in 100 moves, where it made 30. It stops at the first miss |
 | `refused_client_is_called_untold` (K2745) | Stricter. Three runs must keep the demand, where one did. Three runs of 13 kept it by chance |
+| `early_answer_goes_unheard` (O2721) | Stricter. The answer must also come before the call's deadline |
+| `window_caps_a_stream:control` (T2744) | The same demand, with the marked case's load on a short path. It had a quarter of that load on the long path, which [is now untested](bugs/t2744-window-caps-a-stream.md) |
 | `early_successor_is_called_late` (K2746) | The same scenario and demand, in a dry run, which uses the same `Seedings::finish` and `Seeding::judge`. It no longer covers the lab's own call of them |
 | `headset/test/fleet.test.js` | It expects the console to show that the build speaks versions 6 to 7 |
 | The README's list of bugs, in `audit/test_documents.py` | It replaces both tests of `docs/known-issues.md`. It now also covers bugs that are outside the fault model, and any whose case is expected to fail. Nothing checks which heading a bug is under |
