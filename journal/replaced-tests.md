@@ -250,3 +250,18 @@ It now demands that the new save has the first place and replays, and that the d
 It now demands that this request is still refused, also after each station has been emptied in turn, and makes the newer session with a third key.
 
 `repeated_create_leaves_a_session:repeated_through_the_api` wanted `status` to name the first attempt unless that was gone from the list. A closed session is listed for some seconds, and `status` has nothing to say of it, so `closed` now counts as gone, as in the case's last demand.
+
+## A clone that comes first
+
+`a_second_process_that_came_first_is_refused_once_the_listed_one_runs` demanded that the clone be admitted while it ran alone, which is what was left of [O1803](bugs/o1803-clone-takes-a-hosts-place.md).
+Its successor demands that the clone is refused then, and again once the listed process runs. Its last demands are unchanged.
+`revoking_a_key_or_a_host_or_retiring_an_authority_closes_its_connections_and_no_other` had a host call from an address that the book lacks. Its callers now use the listed one, with the same demands.
+
+## A majority that restarts beside a silent host
+
+These cases restart most hosts, leave another down, and then change the layout or retire a key. That is now [refused](restarts-and-old-disks.md), so they give `--give-up-silent-hosts`, which waives nothing else. Their faults and demands are unchanged.
+
+- `retirement_drops_a_revocation` (three), `retirement_out_of_reach` (three), `revocation_undoes_a_layout` (two), `revocation_undoes_a_service:made_on_one_host_that_is_cut_off`, and `emptied_host_in_a_majority:stations_bring_an_old_disk_up_to_date`.
+- `first_stations_miss_a_save` (three), in an `apply` before `add-stations`.
+
+The two cases of `confirmed_change_is_dropped` that lose the other host repeat an `apply` before they stop the stations, since the restarted hosts must hear from those too. That comes after their demand that the lost host's doubt ends by itself.

@@ -214,6 +214,10 @@ impl AdminWorker {
                 self.configurator.record_confirmation(layout, &offer).map_err(|error| error.to_string())?;
                 Reply::Done
             }
+            Call::EndDoubt(offer) => {
+                self.configurator.end_doubt(&offer).map_err(|error| error.to_string())?;
+                Reply::Done
+            }
             Call::AnnounceRemoval { offer, removal } => {
                 self.configurator.expect_removal(&offer, removal).map_err(|error| error.to_string())?;
                 Reply::Done
