@@ -36,7 +36,7 @@ The figures before are those of the bugs' reports, on real processes. Those afte
 | Four sessions starve each other's jobs | 9 moves each in 60 s | The case: at most 2 each |
 | Three sessions and a successor that stutters | 6 to 8 moves | The case: 3 |
 
-In 48 seeds of `lateness_sweep.rs` no session moved more than once. Neither `uneven.toml` nor the 600 sessions have been run again.
+In 48 seeds of `lateness_sweep.rs` no session moved more than once. Of 4,000 fresh seeds of the simulator, from 5000000, the same one failed before and after: 5003833, on the time to resume. Neither `uneven.toml` nor the 600 sessions have been run again.
 
 ## Options
 
