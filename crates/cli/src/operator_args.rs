@@ -11,6 +11,8 @@ use statite_protocol::HostId;
 use crate::cluster_files::{CLUSTER_FILE, CREDENTIAL_FILE, load_cluster, read_credential};
 use crate::output;
 
+static NOTES: std::sync::Mutex<Vec<String>> = std::sync::Mutex::new(Vec::new());
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct OperatorArgs {
@@ -39,24 +41,25 @@ impl OperatorArgs {
         &self.cluster
     }
 
-    /// Prints a message before acting. With `--json` it prints nothing, so the result must have the information.
+    /// Prints a message before acting. With `--json` it prints nothing, and the result has the information.
     pub fn say(&self, text: &str) {
         if !self.json {
             output::print(text);
         }
     }
 
-    /// The same for what the result lacks. With `--json` it goes to standard error.
+    /// The same for what the result lacks. With `--json` it is added to the result's `notes`.
     pub fn warn(&self, text: &str) {
-        if self.json {
-            eprintln!("Warning: {text}");
-        } else {
-            output::print(text);
-        }
+        self.say(text);
+        NOTES.lock().expect("no holder panics").push(text.into());
     }
 
     /// Prints whichever of the two was asked for.
-    pub fn print(&self, json: serde_json::Value, text: &str) {
+    pub fn print(&self, mut json: serde_json::Value, text: &str) {
+        let notes = std::mem::take(&mut *NOTES.lock().expect("no holder panics"));
+        if let Some(fields) = json.as_object_mut().filter(|_| !notes.is_empty()) {
+            fields.insert("notes".into(), notes.into());
+        }
         output::print(&if self.json { format!("{json:#}") } else { output::align(text) });
     }
 }
