@@ -19,6 +19,7 @@
 
 mod admin_handler;
 pub mod archive;
+mod base_checker;
 mod base_disk;
 mod bundles;
 mod clock;

@@ -1,6 +1,6 @@
 //! Carries out a driver's actions, and what follows from them.
 
-use statite_protocol::{Action, CopyId, CopySpec, HostId, Input, Machine, Origin, SessionId};
+use statite_protocol::{Action, BaseCheck, CopyId, CopySpec, HostId, Input, Machine, Origin, Position, SessionId};
 
 use crate::copy::{Await, LiveCopy, Worked};
 use crate::host::Host;
@@ -38,6 +38,12 @@ pub fn act<H: Host>(host: &mut H, action: Action) -> Result<(), H::Error> {
         Action::Write { ticket, writes, longest_delay } => host.write(ticket, writes, longest_delay)?,
         Action::ReadLog { session, from, max_bytes } => host.read_log(session, from, max_bytes),
         Action::SaveBase { session, transfer } => host.schedule(session, Step::Cut(transfer)),
+        Action::CheckBase { session, base, .. } => {
+            let is_sound = base == Position::GENESIS
+                || host.read_base(session, base).and_then(|it| host.restore(session, it)).is_some();
+            let outcome = if is_sound { BaseCheck::Sound } else { BaseCheck::Corrupt };
+            host.answer(Input::BaseChecked { session, base, outcome });
+        }
         Action::DropBase { session, base } => host.drop_base(session, base)?,
         Action::SetAside(left_out) => host.set_aside(left_out),
         Action::PrepareBundle { session, bundle, peers } => host.prepare_bundle(session, bundle, &peers),

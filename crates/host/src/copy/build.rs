@@ -85,8 +85,7 @@ impl Instance {
 
     fn load(&self, position: Position) -> Result<Base, String> {
         let failed = |error: io::Error| {
-            let is_corrupt = matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
-            self.status.has_corrupt_base.store(is_corrupt, Ordering::Relaxed);
+            self.status.has_corrupt_base.store(is_corruption(&error), Ordering::Relaxed);
             format!("cannot load the base at {position}: {error}")
         };
         let reader = self.dependencies.bases.load(self.session, position).map_err(failed)?;
@@ -109,6 +108,11 @@ impl Instance {
             peers: self.peers.clone(),
         })
     }
+}
+
+/// Whether reading a base failed for what the file holds.
+pub(crate) fn is_corruption(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }
 
 /// The version of the app that a base belongs to. `first` is the version that the session started with.

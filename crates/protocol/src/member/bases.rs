@@ -28,7 +28,7 @@ pub(crate) struct Bases {
     suspect: BTreeSet<Position>,
     /// Those that failed their checks when they were last read.
     corrupt: Vec<Position>,
-    /// Those that were found on the disk, and that no copy has been built from since.
+    /// Those that were found on the disk, and have not been read since.
     unread: Vec<Position>,
     job: Option<BaseJob>,
     /// How much of the state that a fetch is bringing has yet to arrive.
@@ -79,6 +79,10 @@ impl Bases {
         let mut sound =
             self.stored.iter().filter(|base| !self.suspect.contains(base) && !self.unread.contains(base));
         sound.any(|&base| base.index >= log.start.index && log.judge(base) != Verdict::Never)
+    }
+
+    pub fn is_unread(&self, base: Position) -> bool {
+        self.unread.contains(&base)
     }
 
     pub fn note_sound(&mut self, base: Position) {
