@@ -50,10 +50,13 @@ impl Operator {
     pub fn is_close_stored(&mut self, survey: &Survey, session: SessionId) -> bool {
         let traces = self.stored_traces(survey, session);
         let is_silent = |process| traces.iter().all(|&(it, _)| it != process);
-        traces.iter().any(|(process, trace)| {
-            let Trace::Retired(it) = trace else { return false };
-            let may_serve = it.crew.majority(|voter| is_silent(voter.host().in_cell(process.cell)));
-            it.ending.is_some() && (it.progress.is_some() || !may_serve)
+        let closes = traces.iter().filter_map(|(process, trace)| match trace {
+            Trace::Retired(it) if it.ending.is_some() => Some((process.cell, it)),
+            _ => None,
+        });
+        // An earlier crew's voters may have been replaced.
+        closes.max_by_key(|(_, it)| (it.progress.is_some(), it.crew.since)).is_some_and(|(cell, it)| {
+            it.progress.is_some() || !it.crew.majority(|voter| is_silent(voter.host().in_cell(cell)))
         })
     }
 

@@ -3,12 +3,10 @@
 //! Old disks can bring back a crew that the session has left. Two crews of one session can then use the same terms,
 //! so positions do not say which of them holds more. Their recoveries do: each crew lists its own.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Tombstone;
-use crate::{Crew, HostId, MemberId, Position, Rank, Term};
+use crate::{Crew, MemberId, Position, Rank, Term};
 
 /// What one host can show of a session, from its log or its tombstone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -164,13 +162,13 @@ impl Crew {
             && self.recoveries().any(|(_, term)| is_accepted(term) && !tombstone.crew.has_recovery(term))
     }
 
-    /// Whether the tombstone proves that this crew is closed, once these hosts have shown one. A close by force may have
+    /// Whether the tombstone proves that this crew is closed, given which voters have shown one. A close by force may have
     /// reached only a minority, while the others served on. A copy is made only on this proof.
-    pub(crate) fn is_closed_by(&self, tombstone: &Tombstone, shown_by: &BTreeSet<HostId>) -> bool {
+    ///
+    /// Ask it of the latest crew that any of those tombstones names: the voters of an earlier one may have been replaced.
+    pub(crate) fn is_closed_by(&self, tombstone: &Tombstone, has_shown: impl Fn(MemberId) -> bool) -> bool {
         tombstone.ending.is_some()
-            && (tombstone.progress.is_some()
-                || tombstone.is_copy()
-                || self.majority(|voter| shown_by.contains(&voter.host())))
+            && (tombstone.progress.is_some() || tombstone.is_copy() || self.majority(has_shown))
     }
 
     /// Whether the close knows nothing of this crew's confirmed recovery. One by force may have been meant for this crew

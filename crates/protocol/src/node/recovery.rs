@@ -178,11 +178,16 @@ impl Recovery {
             return;
         }
         let crew = match &reply.holding {
-            Holding::Replica { crew, .. } | Holding::Recovered { crew, .. } => Some(crew),
+            Holding::Replica { crew, .. } => {
+                self.closed_on.remove(&from);
+                Some(crew)
+            }
+            Holding::Recovered { crew, .. } => Some(crew),
             Holding::Retired(tombstone) if self.crew.has_outlived_close(tombstone) => None,
             Holding::Retired(tombstone) => {
                 self.closed_on.extend(tombstone.ending.map(|_| from));
-                if self.crew.is_closed_by(tombstone, &self.closed_on) {
+                let latest = if self.may_follow(&tombstone.crew) { &tombstone.crew } else { &self.crew };
+                if latest.is_closed_by(tombstone, |voter| self.closed_on.contains(&voter.host())) {
                     self.ended = Some(tombstone.clone());
                 }
                 Some(&tombstone.crew)

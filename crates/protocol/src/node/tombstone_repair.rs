@@ -8,6 +8,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use super::Node;
+use super::forced_closes::ShownCloses;
 use crate::wire::{self, PeerBody, Tombstone};
 use crate::{HostId, MemberId, SessionId, Time, Write};
 
@@ -21,13 +22,12 @@ pub(super) struct TombstoneRepair {
     pause: Duration,
     /// How far the sweep has got, if one is under way.
     swept_through: Option<SessionId>,
-    /// The hosts that have sent a tombstone which one host's word is not enough for.
-    pub senders: BTreeMap<SessionId, BTreeSet<HostId>>,
+    pub shown: BTreeMap<SessionId, ShownCloses>,
 }
 
 impl TombstoneRepair {
     pub fn new(now: Time) -> Self {
-        Self { last_sent_at: now, pause: SHORTEST_PAUSE, swept_through: None, senders: BTreeMap::new() }
+        Self { last_sent_at: now, pause: SHORTEST_PAUSE, swept_through: None, shown: BTreeMap::new() }
     }
 
     pub fn deadline(&self) -> Time {
@@ -87,13 +87,10 @@ impl Node {
         if !self.lacks_tombstone(session) || knows_later || !is_sound {
             return;
         }
-        let senders = self.tombstone_repair.senders.entry(session).or_default();
-        senders.insert(from);
-        if !tombstone.crew.is_closed_by(&tombstone, senders) {
-            return;
+        if let Some(proven) = self.tombstone_repair.shown.entry(session).or_default().add(from, &tombstone) {
+            self.tombstone_repair.shown.remove(&session);
+            self.store_tombstone(now, session, proven.into_copy());
         }
-        self.tombstone_repair.senders.remove(&session);
-        self.store_tombstone(now, session, tombstone.into_copy());
     }
 
     pub(super) fn store_tombstone(&mut self, now: Time, session: SessionId, tombstone: Tombstone) {

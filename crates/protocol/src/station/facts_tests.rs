@@ -233,3 +233,16 @@ fn only_a_sessions_own_cell_is_asked_about_it() {
         CellId::all(2).map(|cell| poll_of(&mut station, 2000, ProcessId { cell, ..HOST }).unheard.len());
     assert_eq!(Vec::from_iter(asked), [1, 0]);
 }
+
+#[test]
+fn tombstones_of_different_crews_do_not_end_a_session() {
+    let mut station = Station::new(StartId(1), [(SESSION, StationRecord::default())]);
+    let ends = [(1, 9, [1, 2, 3]), (0, 5, [0, 1, 2]), (2, 9, [1, 2, 3])].map(|(host, since, voters)| {
+        let crew = LastCrew { generation: Term(0), since: at(1, since), voters: voters.map(HostId).into() };
+        let facts = Facts { end: End::Closed, ..Facts::default() };
+        let sessions = vec![(SESSION, Remains::Closed { facts, crew, is_committed: false })];
+        list(&mut station, Holdings { from: ProcessId { host: HostId(host), ..HOST }, sessions, ..nothing() });
+        station.records()[&SESSION].facts.end
+    });
+    assert_eq!(ends, [End::Open, End::Open, End::Closed]);
+}

@@ -30,8 +30,8 @@ pub(super) struct Refill<P> {
     pub sample: Option<SessionId>,
     /// The site's sessions whose clients may need the station's word: the open ones, and those without a tombstone.
     watched: BTreeMap<SessionId, Silence>,
-    /// The hosts that have shown the tombstone of a close that was never committed.
-    forced_closes: BTreeMap<SessionId, BTreeSet<HostId>>,
+    /// The hosts that have shown the tombstone of a close that was never committed, each with the crew that it names.
+    forced_closes: BTreeMap<SessionId, BTreeMap<HostId, LastCrew>>,
     /// They will never answer, and count as empty disks.
     pub revoked_hosts: BTreeSet<HostId>,
 }
@@ -219,9 +219,10 @@ impl<P: Clone> Station<P> {
             return false;
         }
         is_committed || {
-            let senders = self.refill.forced_closes.entry(session).or_default();
-            senders.insert(host);
-            crew.voters.iter().filter(|voter| senders.contains(voter)).count() > crew.voters.len() / 2
+            let shown = self.refill.forced_closes.entry(session).or_default();
+            shown.insert(host, crew.clone());
+            // A voter that names another crew was left behind in that, or shows that this one was replaced.
+            crew.voters.iter().filter(|voter| shown.get(voter) == Some(crew)).count() > crew.voters.len() / 2
         }
     }
 }

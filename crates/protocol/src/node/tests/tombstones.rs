@@ -193,3 +193,28 @@ fn a_close_that_left_nothing_to_deliver_needs_no_recovery() {
     alone.sync();
     assert!(alone.node.tombstones.contains_key(&spec().id()));
 }
+
+fn forced(since: u64, voters: &[u32]) -> Tombstone {
+    Tombstone::forced(crew(at(1, since), voters), None, Some(&spec()))
+}
+
+#[test]
+fn a_forced_close_is_proven_only_by_most_voters_of_the_latest_crew() {
+    let mut alone = Alone::starting_with(vec![retired(spec().id(), &forced(5, &[0, 1, 2]))]);
+    let is_proven = [1, 3].map(|from| {
+        alone.hear(from, PeerBody::Tombstone(Box::new(forced(9, &[1, 3, 4]))));
+        !alone.node.tombstones[&spec().id()].is_unproven()
+    });
+    assert_eq!(is_proven, [false, true]);
+}
+
+#[test]
+fn tombstones_of_hosts_that_were_left_behind_make_no_copy() {
+    let mut alone = Alone::empty();
+    let shown = [(2, forced(9, &[2, 3, 4])), (1, forced(5, &[1, 2, 3])), (3, forced(5, &[1, 2, 3]))];
+    let copied = shown.map(|(from, tombstone)| {
+        alone.hear(from, PeerBody::Tombstone(Box::new(tombstone)));
+        alone.node.tombstones.get(&spec().id()).map(|it| it.crew.since)
+    });
+    assert_eq!(copied, [None, None, Some(at(1, 9))]);
+}
