@@ -6,7 +6,7 @@ The present crew serves on. A client hears only of a forced close that succeeded
 import itertools
 
 from forwarder import FIRST_HOST, FIRST_STATION, OPERATOR
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, apps, case, demand, need, say, wait, wait_for
 
 HOSTS_AND_STATIONS = {FIRST_STATION, FIRST_STATION + 1, *range(FIRST_HOST, FIRST_HOST + 5)}
 
@@ -49,7 +49,6 @@ def close_on(left_behind):
 
 
 @case("R2900", seconds=35)
-@expected_to_fail("and the session serves on")
 def on_two_former_members():
     close_on(left_behind=(0, 1))
 

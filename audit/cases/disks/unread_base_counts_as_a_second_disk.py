@@ -3,7 +3,7 @@
 That one vanishes with its disk as soon as the next input is acknowledged.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, still_sky, wait_for
+from harness import Cluster, apps, case, demand, need, say, still_sky, wait_for
 
 SHORT_LOGS = "[protocol]\nleast_log_mib = 1\nlog_budget_mib = 1"
 HARMED, SOUND = (0, 1), 2
@@ -56,7 +56,6 @@ def lose_the_sound_disk(harm):
 
 
 @case("R2903", seconds=30)
-@expected_to_fail("only one disk could rebuild")
 def when_they_are_rotten():
     lose_the_sound_disk(rot)
 

@@ -6,7 +6,7 @@ The session is then closed by force and restored, also with no flag. Of a sessio
 import itertools
 
 from forwarder import FIRST_HOST, FIRST_STATION, OPERATOR
-from harness import Cluster, apps, case, demand, expected_to_fail, histories, originals, say
+from harness import Cluster, apps, case, demand, histories, originals, say
 
 CREW, OTHERS = (0, 1, 2), (3, 4, 5, 6)
 
@@ -38,7 +38,6 @@ def restore_beside_the_crew(revokes):
 
 
 @case("R2907", seconds=45)
-@expected_to_fail("serves beside its restored copy")
 def beside_a_restored_copy():
     restore_beside_the_crew(revokes=True)
 

@@ -79,6 +79,15 @@ impl Operator {
         self.within(SETTLING_TIME, |it| it.departure(station, Departure::Unmark(mark)).filter(|has| !has));
     }
 
+    /// Returns whether the station has stored that it serves no crew again. Hosts that have its revocation refuse it, so it
+    /// can be told only before that is sent.
+    pub fn withdraw(&mut self, station: StationId) -> bool {
+        let has_withdrawn = |reply| (reply == StationReply::HasWithdrawn(true)).then_some(());
+        let ask =
+            |it: &mut Self| it.call_stations(&[station], &StationCall::Withdraw, has_withdrawn).pop()?.ok();
+        self.within(SETTLING_TIME, ask).is_some()
+    }
+
     pub fn mark_on_hosts(&mut self, hosts: &[ProcessId], station: StationId, mark: u64) -> MarksOnHosts {
         let replies = self.call_each(hosts, &Call::Departure(station, Departure::Mark(mark)));
         let mut marks = MarksOnHosts::default();

@@ -35,6 +35,8 @@ pub enum StationCall {
     AnswerFor(BTreeSet<StationId>),
     /// What a host makes of a `Request` from a server of the HTTP API.
     ApiRequest(StationRequest),
+    /// Its revocation is about to be signed, so it is to serve no crew again. Answered with `HasWithdrawn`. Version 7.
+    Withdraw,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub enum StationReply {
     Answer(StationAnswer),
     HasCopied(bool),
     IsLeaving(bool),
+    /// Whether its disk has that.
+    HasWithdrawn(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -41,7 +41,8 @@ impl BaseChecker {
 }
 
 fn is_bundle_sound(host: &Dependencies, hash: &BundleHash) -> bool {
-    read(&host.bundles, hash).is_some_and(|it| it.parts().all(|part| read_file(&host.bundles, &part).is_some()))
+    read(&host.bundles, hash)
+        .is_some_and(|it| it.parts().all(|part| read_file(&host.bundles, &part).is_some()))
 }
 
 fn check_base(host: &Dependencies, session: SessionId, base: Position) -> BaseCheck {

@@ -1,6 +1,8 @@
 //! Carries out a driver's actions, and what follows from them.
 
-use statite_protocol::{Action, BaseCheck, CopyId, CopySpec, HostId, Input, Machine, Origin, Position, SessionId};
+use statite_protocol::{
+    Action, BaseCheck, CopyId, CopySpec, HostId, Input, Machine, Origin, Position, SessionId,
+};
 
 use crate::copy::{Await, LiveCopy, Worked};
 use crate::host::Host;

@@ -241,7 +241,10 @@ fn tombstones_of_different_crews_do_not_end_a_session() {
         let crew = LastCrew { generation: Term(0), since: at(1, since), voters: voters.map(HostId).into() };
         let facts = Facts { end: End::Closed, ..Facts::default() };
         let sessions = vec![(SESSION, Remains::Closed { facts, crew, is_committed: false })];
-        list(&mut station, Holdings { from: ProcessId { host: HostId(host), ..HOST }, sessions, ..nothing() });
+        list(
+            &mut station,
+            Holdings { from: ProcessId { host: HostId(host), ..HOST }, sessions, ..nothing() },
+        );
         station.records()[&SESSION].facts.end
     });
     assert_eq!(ends, [End::Open, End::Open, End::Closed]);

@@ -9,7 +9,7 @@ use miette::{IntoDiagnostic, Result, bail, ensure};
 use statite_admin::{Departure, MarksOnHosts, Operator};
 use statite_cluster::{Cluster, Revoked, RevokedClient};
 use statite_net::{Fingerprint, ProcessId, StationId, Trust};
-use statite_protocol::{ClientId, HostId, SessionId, SiteName};
+use statite_protocol::{ClientId, HostId, ProtocolVersion, SessionId, SiteName};
 
 use super::change::Change;
 use crate::cluster_files::read_credential;
@@ -84,6 +84,13 @@ pub fn run(out: &OperatorArgs, key: Option<&Path>, target: Target) -> Result<Exi
                 let hosts = Vec::from_iter(change.everybody().into_iter().filter(|it| it.cell.is_first()));
                 if ensure_station_may_go(&mut change.operator, &hosts, &args)? {
                     heard_stations = change.operator.take_configuration_from(station);
+                    ensure!(
+                        file.protocol < ProtocolVersion::SEVEN
+                            || change.operator.withdraw(station)
+                            || args.will_never_run,
+                        "{station} is not revoked, because it has not confirmed that it serves no session any more, though \
+                         it may have stopped. Try again; or stop it for good, and give --will-never-run"
+                    );
                 }
             }
             revoked.stations.insert(station);
