@@ -683,3 +683,17 @@ fn a_member_whose_two_bases_have_both_rotted_fetches_another() {
     stage.run(4000);
     assert!(stage.status(1).unwrap().lag.is_some(), "it has no copy");
 }
+
+#[test]
+fn a_base_that_has_not_been_read_since_a_restart_is_not_the_second_disk() {
+    for sound in 0..3 {
+        let mut stage = trimmed();
+        let (mut disks, harmed) = (stage.disks(), [(sound + 1) % 3, (sound + 2) % 3]);
+        harmed.iter().for_each(|&it| disks[it].rotten_bases = disks[it].bases.keys().copied().collect());
+        stage.restart_with_disks(disks);
+        harmed.iter().for_each(|&it| stage.hosts[it].transfers_stalled = true);
+        stage.expect_no_service_for(6000);
+        stage.hosts[harmed[0]].transfers_stalled = false;
+        stage.expect_service();
+    }
+}
