@@ -8,7 +8,7 @@ use statite_protocol::{HostId, MemberId, Needs, Saving, SessionId, SessionSpec};
 use crate::incidents::Operator;
 use crate::network::SITE;
 use crate::plan::PlannedEnd;
-use crate::report::{Checked, Promise};
+use crate::report::{Checked, Promise, ensure};
 use crate::trace::trace;
 use crate::world::World;
 
@@ -101,7 +101,7 @@ impl World {
         Ok(SessionSpec {
             ancestors: Vec::from_iter(self.plan.is_restored().then_some(crate::restored::ORIGINAL)),
             kept_id: None,
-            first_version: statite_protocol::ProtocolVersion::SEVEN,
+            first_version: self.plan.first_version,
             name: format!("session-{number}"),
             site: self.sky.stable_name(SITE).expect("every sky has a site"),
             bundle: [0; 32],
@@ -182,6 +182,9 @@ impl World {
         let survey = self.survey(id);
         let Some((source, status)) = survey.source() else { return Ok(()) };
         self.make_owner(*source, id, status.state.as_ref())?;
+        if let Some(State::Unwitnessed(_)) = status.state {
+            self.say_that_disks_are_current(number, *source)?;
+        }
         let session = &mut self.sessions[number];
         if let Some((_, force)) = session.closes.filter(|&(from, _)| now >= from && !status.is_closed()) {
             (session.oracle.requests.closed, session.oracle.requests.forced) = (true, force);
@@ -210,6 +213,22 @@ impl World {
         };
         if matches!(self.operate(*source, request)?, Some(Response::Done | Response::Pending)) {
             self.tally.count("resumptions by an operator");
+        }
+        Ok(())
+    }
+
+    /// The wait must have its reason. If only one disk has been harmed, this word must then reopen the session with every input.
+    fn say_that_disks_are_current(&mut self, number: usize, source: HostId) -> Checked {
+        let session = &self.sessions[number];
+        ensure!(
+            self.faults.has_restarted_a_station
+                && (self.faults.has_harmed_a_disk || session.oracle.requests.forced),
+            OrdinaryFaultsNeedNobody,
+            "session {number} waits for an operator, though no disk was harmed or no station has restarted"
+        );
+        if !session.oracle.may_lose {
+            self.operate(source, Request::SeedMark(session.id))?;
+            self.tally.count("words that disks are current");
         }
         Ok(())
     }

@@ -45,11 +45,17 @@ pub struct SimulatedStation<P> {
     held: HeldMessages<usize, (SessionId, HostId, Rank, Vec<u32>)>,
 }
 
+fn started<P: Clone>(start: StartId, disk: StationDisk) -> Station<P> {
+    let mut station = Station::new(start, disk);
+    station.handle(Time::ZERO, StationInput::ClusterVersion(statite_protocol::ProtocolVersion::SEVEN));
+    station
+}
+
 impl<P: Clone> SimulatedStation<P> {
     /// One that is running on an empty disk.
     pub fn new(sync_time: Duration) -> Self {
         Self {
-            process: Some(Station::new(StartId(0), [])),
+            process: Some(started(StartId(0), StationDisk::new())),
             start: StartId(0),
             disk: StationDisk::new(),
             initialization: Initialization::Done,
@@ -63,7 +69,7 @@ impl<P: Clone> SimulatedStation<P> {
     pub fn start(&mut self) {
         self.kill();
         self.start.0 += 1;
-        self.process = Some(Station::new(self.start, self.disk.clone()));
+        self.process = Some(started(self.start, self.disk.clone()));
         self.handle(Time::ZERO, StationInput::Initialization(self.initialization));
     }
 

@@ -54,7 +54,7 @@ pub(super) struct Calling<'a, N> {
     pub term: Term,
     pub bundle: BundleHash,
     pub committed: &'a Ledger,
-    /// Whether the stations have noted this entry. If not, they are asked to.
+    /// Whether the stations have noted this call, and the entry that claims it. If not, they are asked to.
     pub is_noted: N,
 }
 
@@ -62,7 +62,7 @@ impl CallQueues {
     /// Calls `push` with each result that the app has yet to be given.
     pub fn queue_results(&mut self, committed: &Ledger, mut push: impl FnMut(Event)) {
         self.queued.retain(|&(call, _)| committed.calls.get(call).is_some());
-        for (call, open, outcome) in committed.calls.untold() {
+        for (call, open, outcome) in committed.calls.due() {
             if self.queued.insert((call, open.retellings)) {
                 push(Event::CallDone(Box::new(CallResult { call, outcome: outcome.clone() })));
             }
@@ -72,7 +72,7 @@ impl CallQueues {
     pub fn poll(
         &mut self,
         ctx: &mut Context,
-        mut calling: Calling<impl FnMut(Position) -> bool>,
+        mut calling: Calling<impl FnMut(Seq, Position) -> bool>,
         notes: &mut Vec<Note>,
     ) {
         let ledger = calling.committed;
@@ -85,6 +85,10 @@ impl CallQueues {
                 Some((_, at)) if at.term == calling.term => pending.send(ctx, &mut calling, call, open, at),
                 _ if pending.is_claimed => None,
                 Some((claim, at)) => pending.take_over(ctx, calling.term, open, claim, at.term, notes),
+                None if call <= ledger.calls.last_lost => Some(CallOutcome::Unknown(
+                    "a call with its number may have been sent before the session went back to older disks"
+                        .into(),
+                )),
                 None if ctx.is_due(pending.deadline) => {
                     Some(CallOutcome::NotSent("its deadline passed while it waited in the queue".into()))
                 }
@@ -143,7 +147,7 @@ impl Pending {
     fn send(
         &self,
         ctx: &mut Context,
-        calling: &mut Calling<impl FnMut(Position) -> bool>,
+        calling: &mut Calling<impl FnMut(Seq, Position) -> bool>,
         number: Seq,
         open: &OpenCall,
         at: Position,
@@ -155,7 +159,7 @@ impl Pending {
         if let Some(outcome) = sender.outcome() {
             return Some(outcome.clone());
         }
-        if ctx.is_due(due_at) && (calling.is_noted)(at) {
+        if ctx.is_due(due_at) && (calling.is_noted)(number, at) {
             let id = ctx.host.next_request();
             ctx.senders().get_mut(number, at.term)?.on_request(now, id, open.call.body.len());
             let key = format!("{session}/call-{number}/{}", open.digest);
@@ -167,6 +171,7 @@ impl Pending {
                 number,
                 key,
                 bundle,
+                maker: open.maker.clone(),
                 call,
                 within,
             })));
@@ -223,13 +228,11 @@ fn sender_is_lost() -> CallOutcome {
 /// Whether a call up to `last` is likely to have its result soon: it has an outcome, or has not been tried in vain here.
 pub(crate) fn expects_result(ctx: &Context, committed: &Ledger, last: Seq) -> bool {
     let senders = ctx.host.senders.get(&ctx.session);
-    committed.calls.iter().take_while(|&(call, ..)| call <= last).any(|(call, open, behind)| {
-        match open.outcome {
-            Some(_) => !open.is_told && committed.closure == Closure::Open && committed.suspension.is_none(),
-            None => {
-                let sender = open.claim.and_then(|(_, at)| senders?.get(call, at.term));
-                behind.is_none() && !sender.is_some_and(|it| it.is_failing(ctx.now))
-            }
-        }
-    })
+    let is_running = committed.closure == Closure::Open && committed.suspension.is_none();
+    let is_due = is_running && committed.calls.due().any(|(call, ..)| call <= last);
+    is_due
+        || committed.calls.iter().take_while(|&(call, ..)| call <= last).any(|(call, open, behind)| {
+            let sender = open.claim.and_then(|(_, at)| senders?.get(call, at.term));
+            open.outcome.is_none() && behind.is_none() && !sender.is_some_and(|it| it.is_failing(ctx.now))
+        })
 }

@@ -23,7 +23,7 @@ fn send_to(port: u16, entry: &str, call: NewCall, within: Duration) -> RequestEn
     let service =
         toml::from_str(&format!("url = 'http://127.0.0.1:{port}/api'\napps = []\n{entry}")).unwrap();
     let (session, id, number, key) = (SessionId([1; 16]), RequestId(1), Seq(1), "key".into());
-    let request = CallRequest { session, id, number, key, bundle: [0; 32], call, within };
+    let request = CallRequest { session, id, number, key, bundle: [0; 32], maker: None, call, within };
     let secret = read_secret_of(&service, secrets.path()).unwrap();
     let sender = thread::spawn(move || send(&service, secret.as_ref(), &request, Instant::now() + within));
     sender.join().unwrap()
@@ -99,6 +99,14 @@ fn a_request_is_unsent_only_if_no_byte_of_it_has_left() {
         let call = NewCall { method: method.into(), ..post(b"") };
         assert!(matches!(exchange("", call, |_, _| ()), RequestEnd::Lost(_)));
     }
+}
+
+#[test]
+fn a_path_that_some_servers_read_as_climbing_is_never_sent() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let call = NewCall { path: "/%u002e%u002e/admin".into(), ..post(b"") };
+    let end = send_to(listener.local_addr().unwrap().port(), "", call, Duration::from_secs(2));
+    assert!(matches!(end, RequestEnd::Invalid(_)), "{end:?}");
 }
 
 #[test]
