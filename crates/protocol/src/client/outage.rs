@@ -7,7 +7,7 @@
 //! After a fault, only the service of an input that was offered since then prevents a refusal.
 //!
 //! - There are two signs of a fault: no source has answered the client's hellos for 350 ms, or the source says that a member
-//!   has been silent for as long, or was replaced by an election.
+//!   has been silent for as long, or was replaced by an election or a recovery.
 //! - If only older inputs are being served when the refusal is due, its reason is `Behind`. It lasts until a new input is
 //!   reached.
 //! - Outputs that a refused client has missed end its refusal. If they keep its inputs from being served for 1.8 s, it is
