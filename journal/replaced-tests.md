@@ -251,6 +251,19 @@ It now demands that this request is still refused, also after each station has b
 
 `repeated_create_leaves_a_session:repeated_through_the_api` wanted `status` to name the first attempt unless that was gone from the list. A closed session is listed for some seconds, and `status` has nothing to say of it, so `closed` now counts as gone, as in the case's last demand.
 
+## With the account of a close
+
+Nobody else has checked these yet.
+
+| Test | It demanded | It now demands |
+|---|---|---|
+| `no_job_starts_while_a_close_waits_for_the_services_answers` | That a close abandons a waiting job, which is O2769 | As `no_job_starts_once_a_close_has_stopped_the_turns`, exactly which jobs run and how many are left |
+| `a_client_whose_input_is_unfinished_is_not_told_closed` | That a plain close deletes an unfinished input | That it is kept and counted, through a move and a power cut, until it is given up. The clients' endings are the same |
+| `jobs_have_one_result:a_save_keeps_them_and_its_replay_runs_none` | That a plain close drops an endless job and exits with 0 | That it names the job and exits with 1, and succeeds after the save. The rest is the same |
+| `close_hides_unread_lines` | That a plain close drops unread lines and exits with 0 | That it exits with 0 only if all were read. The client's ending is the same |
+| The simulator's operator | Gave up an `unsaved` session for a failed app, call or last turn | Also for jobs that are left, or a call that the close did not send. Any other `unsaved` still fails the run |
+| `failed_close_with_save_cancels_the_last_turn:after_ctrl_c` | Raced the command with SIGINT, which a run in the background ignores | Holds the command at its first step by stopping the stations, and ends it with SIGTERM |
+
 ## A clone that comes first
 
 `a_second_process_that_came_first_is_refused_once_the_listed_one_runs` demanded that the clone be admitted while it ran alone, which is what was left of [O1803](bugs/o1803-clone-takes-a-hosts-place.md).

@@ -15,8 +15,8 @@ use crate::ledger::EVERY_RECOVERY;
 use crate::member::{Consensus, LocalClients, Member};
 use crate::wire::{CLOSED_SINCE, DISPUTED, NO_MORE_TURNS, NOT_OWNER, Resume};
 use crate::{
-    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Position, Saving,
-    Seq, SessionId, Tenure, Time,
+    ClientId, Closure, Crew, Dispute, End, Facts, Index, Ledger, Note, Owner, Ownership, Position,
+    ProtocolVersion, Saving, Seq, SessionId, Tenure, Time,
 };
 
 pub(super) struct LifeCycle {
@@ -238,12 +238,24 @@ impl LifeCycle {
         if asked == Closure::Closed || !self.is_finishing() {
             return self.close(asked);
         }
+        let owes_last_turn = || member.copy().is_some_and(|it| it.newest_ledger().owes_last_turn());
         // A power cut must not cost the app its answers, or its last turn.
         let is_recovering = self.confirmation.as_ref().is_some_and(|it| !it.is_disputed())
-            && (self.finish == Finish::Logged
-                || member.copy().is_some_and(|it| it.newest_ledger().owes_last_turn()));
+            && (self.finish == Finish::Logged || owes_last_turn());
         let can_run = (self.is_open_for_turns() || is_recovering) && !member.is_paused;
+        if !can_run && member.version() >= ProtocolVersion::SEVEN && owes_last_turn() {
+            self.notes.push(Note::NoLastTurn);
+        }
         if !can_run || self.saving == Saving::Awaited || self.finish.poll(ctx, member, app, &mut self.notes) {
+            self.close(Closure::Closing);
+        }
+    }
+
+    /// Both notes go in one entry, so no session that serves on is left awaiting a save.
+    pub fn close_for_save(&mut self) {
+        if self.closure == Closure::Open {
+            self.saving = Saving::Awaited;
+            self.notes.push(Note::Saving(self.saving));
             self.close(Closure::Closing);
         }
     }
@@ -398,7 +410,12 @@ impl LifeCycle {
         committed: &Ledger,
         local_clients: &LocalClients,
         can_serve: bool,
+        version: ProtocolVersion,
     ) {
+        // Once the log is final, such a client is told that it has come too late.
+        if version >= ProtocolVersion::SEVEN && self.closure == Closure::Closing && !self.is_final {
+            self.kept.let_join(committed, local_clients, &mut self.notes);
+        }
         self.kept.begin(committed, local_clients, &mut self.notes);
         self.kept.count_down(ctx, committed, can_serve, &mut self.notes);
     }

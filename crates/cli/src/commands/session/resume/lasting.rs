@@ -26,7 +26,7 @@ pub fn known_to_stations(operator: &mut Operator, session: &SessionSurvey) -> Kn
         return Known::default();
     };
     let (Lasting { last_call, barred, track_jumps: _ }, mut risks) = (facts.lasting, Vec::new());
-    let (held, unanswered) = (progress_of(operator, session), session.status().unanswered_effects);
+    let (held, unanswered) = (progress_of(operator, session), session.status().owed().effects);
     let last_rejected = facts.last_rejected.unwrap_or_default();
     let has_doubtful_effects = unanswered > 0
         && last_rejected > Seq(0)
