@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// How often the fault runner looks at the other machines' silence, and at crews while a fault lasts.
 pub(crate) const WATCH_EVERY: Duration = Duration::from_millis(50);
-/// After this much silence from a machine, the crews are recorded, before an outage can change them.
+/// After this much silence from a machine, it is suspected.
 pub(crate) const SUSPECT_AFTER: Duration = Duration::from_millis(200);
 /// This much silence is an outage. Anything shorter excuses nothing.
 pub(crate) const OUTAGE_AFTER: Duration = Duration::from_secs(1);

@@ -1,7 +1,8 @@
 //! Outages of whole machines. The lab does not cause them. Each ground machine detects that another machine has gone
 //! silent, and dates the outage from the last packet that it received.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
 use statite_check::Severity;
@@ -21,11 +22,26 @@ const EXCUSE_STEP: Duration = Duration::from_secs(2);
 enum MachineState {
     Suspected {
         since: SkyTime,
-        exposures: Vec<Exposure>,
+        exposures: Rc<[Exposure]>,
     },
     Down(Down),
     /// The scenario does not declare it, so the run has failed.
     Unexpected,
+}
+
+/// The sessions' crews over the last moments. A crew can replace a dead host before its machine is suspected.
+struct RecentCrews<T>(VecDeque<(SkyTime, T)>);
+
+impl<T> RecentCrews<T> {
+    fn add(&mut self, now: SkyTime, crews: T) {
+        self.0.retain(|&(at, _)| now < at + OUTAGE_AFTER);
+        self.0.push_back((now, crews));
+    }
+
+    /// The last from before `time`, or else the first.
+    fn at(&self, time: SkyTime) -> &T {
+        &self.0.iter().rfind(|&&(at, _)| at <= time).unwrap_or(&self.0[0]).1
+    }
 }
 
 struct Down {
@@ -41,10 +57,15 @@ impl FaultRunner<'_> {
     pub(super) fn watch_machines(&self) {
         let (fleet, declared) = (&self.world.fleet, &self.world.scenario.fleet.outages);
         let mut awaited: BTreeSet<usize> = (0..declared.len()).collect();
-        let mut watches = BTreeMap::new();
+        let (mut watches, mut crews) = (BTreeMap::new(), RecentCrews(VecDeque::new()));
+        let watched = fleet.layout.ground..fleet.place.machines.len();
         while self.over.sleep(WATCH_EVERY) {
-            for machine in fleet.layout.ground..fleet.place.machines.len() {
-                let watch = self.look_at(machine, watches.remove(&machine), &mut awaited);
+            if !watched.is_empty() {
+                let now = self.world.testbed.clock.now();
+                crews.add(now, self.exposures(now).into());
+            }
+            for machine in watched.clone() {
+                let watch = self.look_at(machine, watches.remove(&machine), &crews, &mut awaited);
                 watches.extend(watch.map(|watch| (machine, watch)));
             }
         }
@@ -66,6 +87,7 @@ impl FaultRunner<'_> {
         &self,
         machine: usize,
         watch: Option<MachineState>,
+        crews: &RecentCrews<Rc<[Exposure]>>,
         awaited: &mut BTreeSet<usize>,
     ) -> Option<MachineState> {
         let now = self.world.testbed.clock.now();
@@ -78,7 +100,7 @@ impl FaultRunner<'_> {
             _ if silence < SUSPECT_AFTER => None,
             None => Some(MachineState::Suspected {
                 since: now.saturating_sub(silence),
-                exposures: self.exposures(now),
+                exposures: crews.at(now.saturating_sub(silence)).clone(),
             }),
             Some(MachineState::Suspected { since, exposures }) if silence >= OUTAGE_AFTER => {
                 Some(self.went_down(machine, since, &exposures, awaited))
@@ -152,5 +174,19 @@ impl FaultRunner<'_> {
             }
         }
         down.record.sessions = down.excused.keys().map(|&session| session as u32).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_meets_the_crews_from_before_the_silence() {
+        let (ms, mut crews) = (Duration::from_millis, RecentCrews(VecDeque::new()));
+        for (at, crew) in [(0, "forgotten"), (1000, "with it"), (1050, "with it"), (1200, "without it")] {
+            crews.add(ms(at), crew);
+        }
+        assert_eq!([0, 1080, 1200].map(|at| *crews.at(ms(at))), ["with it", "with it", "without it"]);
     }
 }
