@@ -43,19 +43,23 @@ fn spec() -> Vec<u8> {
     wire::encode(&spec)[1..].into()
 }
 
-/// Hashes how far the type reads into `bytes` of version 6. That depends on every field and variant within it, and on no name.
+/// Hashes how far the type reads into `bytes` of that version. That depends on every field and variant within it, and on no name.
 /// Returns whether it read a whole value.
-fn note_reach<T: DeserializeOwned>(bytes: &[u8], fingerprint: &mut blake3::Hasher) -> bool {
+fn note_reach<T: DeserializeOwned>(version: u8, bytes: &[u8], fingerprint: &mut blake3::Hasher) -> bool {
     let mut reader = postcard::Deserializer::from_bytes(bytes);
-    let is_whole = wire::since7::as_version(6, || T::deserialize(&mut reader).is_ok());
+    let is_whole = wire::since7::as_version(version, || T::deserialize(&mut reader).is_ok());
     let read = bytes.len() - reader.finalize().expect("a slice has a rest").len();
     fingerprint.update(&(2 * read as u64 + u64::from(is_whole)).to_le_bytes());
     is_whole
 }
 
 fn shape<T: DeserializeOwned>(prefix: &[u8]) -> String {
+    shape_in::<T>(6, prefix)
+}
+
+fn shape_in<T: DeserializeOwned>(version: u8, prefix: &[u8]) -> String {
     let mut fingerprint = blake3::Hasher::new();
-    let wholes = samples(prefix).filter(|bytes| note_reach::<T>(bytes, &mut fingerprint)).count();
+    let wholes = samples(prefix).filter(|bytes| note_reach::<T>(version, bytes, &mut fingerprint)).count();
     assert!(wholes > 100, "too few samples reach the end of {}; give it a prefix", type_name::<T>());
     fingerprint.finalize().to_hex()[..8].into()
 }
@@ -64,7 +68,7 @@ fn shape<T: DeserializeOwned>(prefix: &[u8]) -> String {
 fn shape_of_every_note() -> String {
     let mut fingerprint = blake3::Hasher::new();
     for tag in 0..128 {
-        samples(&[tag]).take(500).for_each(|bytes| _ = note_reach::<Note>(&bytes, &mut fingerprint));
+        samples(&[tag]).take(500).for_each(|bytes| _ = note_reach::<Note>(6, &bytes, &mut fingerprint));
     }
     fingerprint.finalize().to_hex()[..8].into()
 }
@@ -84,6 +88,13 @@ fn stored_types_change_only_with_the_version() {
         ("Ledger", shape::<Ledger>(&[]), "90a2f360"),
         ("StationRecord", shape::<StationRecord>(&[]), "67a4408a"),
         ("Header", shape::<Header>(&[]), "9a34eeed"),
+        ("ReplicaMetadata of 7", shape_in::<ReplicaMetadata>(7, &spec()), "?"),
+        ("Tombstone of 7", shape_in::<Tombstone>(7, &[]), "?"),
+        ("Recording of 7", shape_in::<Recording>(7, &[]), "?"),
+        ("Crew of 7", shape_in::<Crew>(7, &[]), "?"),
+        ("BaseMetadata of 7", shape_in::<BaseMetadata>(7, &[]), "?"),
+        ("Ledger of 7", shape_in::<Ledger>(7, &[]), "?"),
+        ("StationRecord of 7", shape_in::<StationRecord>(7, &[]), "?"),
     ];
     let changed =
         Vec::from_iter(shapes.iter().filter(|(_, now, known)| now != known).map(|it| (it.0, &it.1)));
