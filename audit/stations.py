@@ -23,6 +23,7 @@ class StationFaults(Faults):
     """An outage is of station 0 or 1 by its place in the ground's list, and lasts as long as its `with` block."""
 
     PLANS = ("stations", "stations-and-hosts")
+    has_restarted_a_station = has_spoiled_a_host = False
 
     def station_disk(self, station: int) -> Path:
         return self.ground.station_disks / f"station-{station + 1}"
@@ -35,6 +36,10 @@ class StationFaults(Faults):
             if not old.exists() or self.draw.random() < 0.5:
                 shutil.rmtree(old, ignore_errors=True)
                 subprocess.run(["cp", "-r", self.station_disk(station), old], capture_output=True, check=False)
+
+    def spoil(self, host: int, disk: str) -> None:
+        self.has_spoiled_a_host |= disk != "kept"
+        super().spoil(host, disk)
 
     def spoil_station(self, station: int, disk: str) -> None:
         directory = self.station_disk(station)
@@ -55,6 +60,7 @@ class StationFaults(Faults):
         self.spoil_station(station, disk)
         yield
         self.ground.stations[station].start()
+        self.has_restarted_a_station = True
 
     @contextlib.contextmanager
     def frozen(self, station: int) -> Iterator[None]:
@@ -82,20 +88,22 @@ class StationFaults(Faults):
         yield
         program.kill(may_refuse=True)
         program.start()
+        self.has_restarted_a_station = True
 
     def alone(self, outage: Outage) -> None:
         with outage(self.draw.randrange(2)):
             self.lasting(0.05, 0.5, 2.5, 4)
 
     def beside(self, fault: Fault) -> None:
-        """The hosts' fault comes while a station is out."""
+        """The hosts' fault comes while a station is out. Only a host's bad disk with a station's restart may need an operator."""
+        self.has_restarted_a_station = self.has_spoiled_a_host = False
         with self.draw.choice(self.outages())(self.draw.randrange(2)):
             self.lasting(0, 0.3, 2)
             self.ground.faults.add("healed")
             fault()
             self.lasting(0, 0.3, 2)
-        # A recovery asks for this if the station has lost its record, or has restarted while a host lost its disk.
-        if self.ground.deployment.await_request_for_word(10):
+        may_ask = self.has_restarted_a_station and self.has_spoiled_a_host
+        if may_ask and "without one of its hosts' disks" in self.ground.deployment.await_request_for_word(10):
             self.ground.deployment.operate("cluster", "add-stations", "--disks-are-current")
 
     def one_then_the_other(self, disk: str) -> None:
