@@ -110,12 +110,12 @@ impl History {
     }
 }
 
-/// A transient output's place in its own history.
-fn without_jumps(number: Seq) -> Seq {
-    Seq(number.0 % Lasting::TRACK_JUMP)
-}
-
 impl Oracle {
+    /// A transient output's place in its own history. Numbers jump only once an operator has accepted a loss.
+    fn without_jumps(&self, number: Seq) -> Seq {
+        if self.requests.accepted_loss { Seq(number.0 % Lasting::TRACK_JUMP) } else { number }
+    }
+
     pub(super) fn sent_transients(
         &mut self,
         host: HostId,
@@ -128,9 +128,10 @@ impl Oracle {
             let Ok(Piece { track, number, .. }) = wire::decode(piece) else {
                 return Promise::Contract.broken(format!("host {} sends a malformed piece", host.0));
             };
+            let number = self.without_jumps(number);
             self.justify(host, log, |history| {
                 let current = history.clients.get(&client).and_then(|it| it.live.transients.get(&track));
-                current.is_some_and(|it| it.last() >= without_jumps(number))
+                current.is_some_and(|it| it.last() >= number)
             })
         })
     }
@@ -154,7 +155,7 @@ impl Oracle {
     /// A client that follows `term` gives its application a transient output.
     pub fn delivered_transient(&self, client: ClientId, term: Term, output: &TransientOutput) -> Checked {
         let TransientOutput { track, number, is_dependent, payload, .. } = output;
-        let number = &without_jumps(*number);
+        let number = &self.without_jumps(*number);
         let agrees = |it: &Transient| (it.is_dependent, &it.payload) == (*is_dependent, payload);
         match self.history_of(term).transients(client, *track).find(|it| it.get(*number).is_some_and(agrees))
         {
