@@ -6,6 +6,6 @@ Open. **T2744: a client can have only 256 KiB in flight, so video falls ever fur
 
 Found by a model, on real processes at `58693543`.
 
-The reference load fits that window, but can fall behind on the same path too. Its worst input took 0.4 s in eight runs of ten, and over 1 s in two. It took 2.5 s in one more, while the hypervisor withheld a sixth of the time. That was not traced. It was the case's control, which now has the same video on a short path.
+The reference load fits that window, but can fall behind on the same path too. Its worst input took 0.4 s in eight runs of ten, and over 1 s in two. It took 2.5 s in one more, while the hypervisor withheld a sixth of the time. That was not traced. `the_reference_load_on_the_same_path` demands under 1.5 s of it, so that case can fail.
 
     audit/cases/run T2744
