@@ -4,6 +4,6 @@ Open. **T2704: idle sessions are never declined, and over a thousand on one host
 - **Cause.** `Node::lacks_time_for` (`node/admission.rs`) and `Waiting::judge` (`node/waiting.rs`) count only turns. Each crew's heartbeats, directives and reports take about 0.1% of the live thread. Why the elections do not end was not traced, but round trips are near `LONGEST_TIMEOUT`.
 - **Suggested fix.** Charge each replica a fixed share of the live thread, or decline sessions when its rounds are long. Slow the heartbeats of a session that has no client.
 
-Found by a model, on real processes at `58693543`. The case shows only the slowness. Its form `collapse_after_a_restart` was left out, since it takes six minutes, so **no test shows the collapse**. That came in 3 runs of 3 with the median at 400 ms or more, and in neither of two at 156 and 254.
+Found by a model, on real processes at `58693543`. `slow_the_others` shows the slowness. `collapse_after_a_restart` takes six minutes, and shows the collapse. That came in 3 runs of 3 with the median at 400 ms or more, and in neither of two at 156 and 254.
 
     audit/cases/run T2704
