@@ -220,7 +220,7 @@ The stories' app now keeps a failed event across an upgrade, as the membrane doe
 | `handover_drops_a_key_frame` (O2662) | Stricter. It demands that no frame is missed in 100 moves, where it made 30. It stops at the first miss |
 | `refused_client_is_called_untold` (K2745) | Stricter. Three runs must keep the demand, where one did. Three runs of 13 kept it by chance |
 | `early_answer_goes_unheard` (O2721) | Stricter. The answer must also come before the call's deadline |
-| `window_caps_a_stream:control` (T2744) | The same demand, with the marked case's load on a short path. It had a quarter of that load on the long path, which [is now untested](bugs/t2744-window-caps-a-stream.md) |
+| `window_caps_a_stream:control` (T2744) | The same demand, with the marked case's load on a short path. It had a quarter of that load on the long path, which is now a case of its own |
 | `early_successor_is_called_late` (K2746) | The same scenario and demand, in a dry run, which uses the same `Seedings::finish` and `Seeding::judge`. It no longer covers the lab's own call of them |
 | `headset/test/fleet.test.js` | It expects the console to show that the build speaks versions 6 to 7 |
 | The README's list of bugs, in `audit/test_documents.py` | It replaces both tests of `docs/known-issues.md`. It now also covers bugs that are outside the fault model, and any whose case is expected to fail. Nothing checks which heading a bug is under |
@@ -232,10 +232,10 @@ Since [R1560's fix](witnessed-recoveries.md) such a recovery waits. Each of thes
 - The stories `a_power_cut_of_everything_needs_no_client_bystander_or_service`, `a_log_that_a_recovery_passes_over_is_kept_until_every_station_has_granted_that` and `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it`. The first has gained a run that harms no disk and has no operator.
 - The case `power_cuts_need_nobody:of_any_hosts_and_stations`, with the same seed. It gives the session 5 s to ask, and 5 s from the word.
 - The cases of `voter_returns_with_more`, whose set-up is R1560's history. The word is now what lets the old log serve.
-- `audit/power_cuts.py` and the audit's plan `stations-and-hosts` give the word if it is asked for.
-- The simulator's operator gives it, within the same 5 s. A run fails if it is asked for although no disk was harmed or no station has restarted.
+- `audit/power_cuts.py` and the audit's plan `stations-and-hosts` give the word if it is asked for, and only after such a fault.
+- The simulator's operator gives it, within the same 5 s. A run fails if it is asked for although no station has restarted, or although no disk was harmed and no close was forced.
 
-The simulator's oracle also takes the jump of an accepted loss off a transient output's number before it looks that output up.
+The simulator's oracle also takes the jump of an accepted loss off a transient output's number before it looks that output up, if an operator has accepted one.
 
 ## The place of a repeated save
 
@@ -252,8 +252,6 @@ It now demands that this request is still refused, also after each station has b
 `repeated_create_leaves_a_session:repeated_through_the_api` wanted `status` to name the first attempt unless that was gone from the list. A closed session is listed for some seconds, and `status` has nothing to say of it, so `closed` now counts as gone, as in the case's last demand.
 
 ## With the account of a close
-
-Nobody else has checked these yet.
 
 | Test | It demanded | It now demands |
 |---|---|---|
@@ -278,3 +276,35 @@ These cases restart most hosts, leave another down, and then change the layout o
 - `first_stations_miss_a_save` (three), in an `apply` before `add-stations`.
 
 The two cases of `confirmed_change_is_dropped` that lose the other host repeat an `apply` before they stop the stations, since the restarted hosts must hear from those too. That comes after their demand that the lost host's doubt ends by itself.
+
+## The changes from `58693543` to `fb1d3c2c`
+
+A model that wrote none of them checked them by reading, and ran nothing. Cases count from `0d68d4c9`, which added many. The repairs below were not run either.
+
+| Change | Verdict |
+|---|---|
+| The plan `stations-and-hosts` gave the word after any fault, for any reason | **Weaker, and put right.** It hid a needless wait after a fault that harms no disk. The word now needs a host's bad disk, a station's restart and that reason |
+| The oracle took jumps off every transient output's number | **Weaker, and put right.** A jump with no accepted loss passed. It still does not count the jumps after one |
+| T2744's control lost its long path after it had failed there | **Weaker, and put right.** The old control is a case again. It broke its limit in one run of eleven, and why is not known |
+| T2704's `collapse_after_a_restart` and its control were left out | **Weaker, and put right.** Both are back as they were |
+| Promise 17 when no fault harms a disk: `a_forced_close_is_told_...` gives the word, and the simulator allows it after any forced close | **Weaker.** A failed forced close now counts as a lost disk. So do [a founder that has synced nothing and a voter that has not caught up](witnessed-recoveries.md#noticed-and-left-alone). The promise has none of these exceptions, and they need a fix or an open bug with a case |
+| The simulator's check of the reason for that wait | **Weaker** in long runs. One harmed disk on any host and one restart of a station allow it for the rest of the run. They should count by session, and only until its next confirmation |
+| `audit/power_cuts.py` gives the word if it is asked for | **Weaker** than the new promise, since it demands the reason and not the wait. It would have to know the voters at the instant of the cut |
+| Four cases of true conflicts, and their unit tests, stories and schedules, declare that there is no gateway. The limit of 5 minutes is wider | **Weaker.** By default H1808's wait is back, and every true 409 waits. No rule meets both the old demand and O924's, since hosts see the same bytes |
+| The fault model's exception for S901 | Much narrower, but **weaker** in one part. Half of the hosts on empty disks, beside old stations, is newly excused. That needs a fix or an open bug |
+| K2746's case is a dry run | **Weaker** in reach. The judge and the demand are the same, but the lab's own call of it needs a test |
+| `stored_types_change_only_with_the_version` reads as version 6 | As strict for version 6, and **weaker** for the present one. Fields that version 7 adds need fingerprints of their own |
+| The other stories, `power_cuts_need_nobody` and `voter_returns_with_more`, where a cut costs a disk and restarts a station. Promise 17's new sentence | The old demand was the bug, R1560. They demand the wait, its reason and service after one command. Cuts that harm no disk get no word, and one story has gained such a run |
+| The oracle lets that wait last once two disks are damaged | As strict. It is the rule for `BehindStations` |
+| The simulator's dependent live input after a restart | The old demand was the bug, O2669. It demanded that the frame be sent, and now that it be dropped. Neither outcome is left free |
+| The simulator's operator gives up a session that is kept for jobs or an unsent call. The story of jobs at a close, `a_client_whose_input_is_unfinished_...`, `jobs_have_one_result` and `close_hides_unread_lines` | The old demands were the bugs, O2769 and O2645. The simulator takes the host's word for those counts, which only stories and cases check |
+| S2768's case accepts status 1 | The old set-up was the bug. Status 1 must have its reason, a repeat must succeed, and the demand on the token is the same |
+| O1607's unit test | The old first assertion was the bug. The new ones are stricter, and a new case has the history |
+| The cases that give `--give-up-silent-hosts` | The old set-ups were the bug, S901, and the demands are the same. The flag is a new step for operators. Only S901's cases demand the refusal without it |
+| A further `apply` in two cases of `confirmed_change_is_dropped` | As strict only with `a_host_that_dies_after_a_restart_of_all_needs_no_flag`, which shows that restarted hosts end their doubt unaided |
+| The tests' next version is 8, and sessions begin at 7. `own_file_is_called_a_refusal`, `fleet.test.js` | As strict: each demand has moved by one. Upgrades from the real last release are new. Of the simulator's seeds, only those of that upgrade still run version 6 |
+| `after_ctrl_c` holds the command and sends SIGTERM | As strict for O2683. The command handles neither signal, and a story covers faults at its later steps |
+| O2421 counts `closed` as gone. The revoked caller's address, the stories' kept event, the planted patch, and new fields in fixtures | As strict |
+| The repeated save (O2690), the repeated refused request (O2764), and the clone that comes first (O1803) | The old demands were the bugs |
+| H2647, O2662, K2745, O2721, T2779, S2763, O2765, the results of jobs in the cases and the oracle, the masking of secrets, and the README's list of bugs | Stricter |
+| The fault model's exceptions for R1560, O924, O1607 and O1803 | Stricter. Each is narrower or gone. The manual already forbade an ordinary error for a running key |
