@@ -44,6 +44,16 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Changing a running cluster](configuration.md) | The cluster file is signed and versioned, and every process takes a newer one from any peer |
 | [Clocks that are wrong](wrong-clocks.md) | Credentials expire by a time on which two machines agree, and never by one clock alone |
 | [One driver](one-driver.md) | The host, the simulator and the tests run the same `Driver`, which does no I/O |
+| [Version 7](version-7.md) | New fields are left out while they have their defaults, so the last release reads everything until the cluster is raised |
+| [Witnessed recoveries](witnessed-recoveries.md) | A recovery that lacks a disk waits for an operator, unless every station has kept running |
+| [What outlasts a lost log](what-outlasts-a-lost-log.md) | Stations record the last rejection, the last call, barred clients and tracks' numbers |
+| [Reading before counting](reading-before-counting.md) | After a restart, a disk counts only once its base has been read |
+| [Restarts and old disks](restarts-and-old-disks.md) | A restarted host is no witness to the configuration until it has heard from others |
+| [Names and closes on hosts](names-and-closes-on-hosts.md) | A design for keeping closes and names when stations go back. It is not built |
+| [One account](one-account.md) | A close, a save and a restore read one list of what has left a session, and one of what it owes |
+| [One path and three answers](one-path-and-three-answers.md) | A command for many sessions runs the single one, and a lookup can answer that it does not know |
+| [True results](true-results.md) | The ledger alone says which calls and jobs are open, and no answer is believed that a running request could explain |
+| [Finding a secret](finding-a-secret.md) | One decoder finds a secret's spellings in an answer |
 
 ## Crews and placement
 
@@ -76,6 +86,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [A dead station, and a slow one](a-dead-station.md) | Pings tell them apart. Only the silent one is given up sooner |
 | [Not collapsing](not-collapsing.md) | A crew that is all late replaces nobody for being slow |
 | [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |
+| [One judge of moves](one-judge-of-moves.md) | Rules only give reasons to leave. One place decides, and waits longer after each move that did not help |
 
 ## Running apps
 
@@ -178,6 +189,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Mutation testing](mutation.md) | The protocol's tests must catch 95% of the mutants of its safety code |
 | [Fuzzing](fuzzing.md) | libFuzzer targets go past each decoder into the code that uses its result |
 | [The independent audit](audit.md) | A client, app and checker that share no code with Statite, and what they found |
+| [Checks by testers](checks) | What each tester tried, what held, and the leads that are left |
+| [Merging the fixes of version 7](merging-version-7.md) | What broke when the fixes met, and what was left alone |
 
 ## Results
 

@@ -1,4 +1,4 @@
-Open. **R2903: after a power cut, an input is acknowledged while only one disk could rebuild the session, and is lost with that disk.**
+Fixed. **R2903: after a power cut, an input is acknowledged while only one disk could rebuild the session, and is lost with that disk.**
 
 - **Promise.** 4, and [protocol.md](../../docs/protocol.md): an acknowledgement leaves only once "two voters' disks can each rebuild the session that far". [R5](r5-only-the-source-has-a-base.md) admits that damage which nobody has read counts as a sound disk, and no page does.
 - **Trigger.** The bases of two members are damaged while the crew is down. The third disk is lost soon after the session has reopened.
@@ -15,4 +15,5 @@ The story is `a_base_that_has_not_been_read_since_a_restart_is_not_the_second_di
 
     audit/cases/run R2903
 
-**Why it is still open.** With this fix, seed 30000000090 of `so_does_a_set_whose_stations_release_messages` takes another course, and fails with "call 26 has no result". The host that had claimed that call was killed 20 ms later. The cause has not been traced.
+**A seed that failed on the way.** With this fix, seed 30000000090 took another course, and failed with "call 26 has no result". Its trace shows a true 422 that each source doubted anew.
+That was a first form of [O2760](o2760-lost-successor-believes-a-202.md)'s fix, which also doubted rejections after an election, and has since been narrowed to a 202.
