@@ -10,6 +10,7 @@ Seven families of bugs were fixed side by side, each by one model, and merged wi
 | Warnings under `--json` went to standard error (O2942) | 19 tests of the operator's commands, twice | The first fix changed a helper without reading its callers. Only its own case had been run |
 | A restarted client drops dependent frames (O2669) | The simulator demanded that it send them | The oracle had the product's mistake |
 | Rejections were doubted after an election (O2760) | Five cases, and a fixed seed on another branch, whose owner took it for their own | Narrowed to a 202 |
+| Simulated stations started at version 7, for the sake of R1560 | The seeds that upgrade from version 6 | They now start at their plan's version |
 | Nothing | A test of the lab, by a race that had always been there ([K2991](bugs/k2991-outage-misses-its-session.md)) | |
 
 ## What the fixes cost

@@ -308,3 +308,10 @@ A model that wrote none of them checked them by reading, and ran nothing. Cases 
 | The repeated save (O2690), the repeated refused request (O2764), and the clone that comes first (O1803) | The old demands were the bugs |
 | H2647, O2662, K2745, O2721, T2779, S2763, O2765, the results of jobs in the cases and the oracle, the masking of secrets, and the README's list of bugs | Stricter |
 | The fault model's exceptions for R1560, O924, O1607 and O1803 | Stricter. Each is narrower or gone. The manual already forbade an ordinary error for a running key |
+
+## The simulator's upgrades
+
+Both are checks of the simulator's own set-up, in `faults/builds.rs`, and failed once seeds were drawn anew.
+
+- A session must not be raised before both stations have heard. Seed 46000000026 revoked one first, and [the manual](../docs/upgrading.md#after-the-raise) says that a revoked station is not waited for. The check now leaves that one out.
+- No outdated host may be sent what it cannot read. A station's report has a field of version 7 once that station has heard of the raise, whatever the session's version. A real station shuts such a host out at that moment, which the simulator does not model, so those reports are left out. Any report from before that is still checked.

@@ -28,12 +28,12 @@ pub struct Station {
     alarm: Alarm,
 }
 
-impl Default for Station {
-    fn default() -> Self {
+impl Station {
+    pub fn new(version: statite_protocol::ProtocolVersion) -> Self {
         let (number, backups, frozen_until, slow_disk_until, alarm) = Default::default();
         Self {
             number,
-            process: SimulatedStation::new(Duration::ZERO),
+            process: SimulatedStation::at_version(version, Duration::ZERO),
             backups,
             frozen_until,
             slow_disk_until,

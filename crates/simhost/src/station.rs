@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use statite_protocol::wire::{HostMessage, Released, StartId, StationRequest, Unreleased, Vouch};
 use statite_protocol::{
-    HeldMessages, HostId, Initialization, Rank, SessionId, Station, StationAction, StationInput,
-    StationRecord, Ticket, Time,
+    HeldMessages, HostId, Initialization, ProtocolVersion, Rank, SessionId, Station, StationAction,
+    StationInput, StationRecord, Ticket, Time,
 };
 
 pub type StationDisk = BTreeMap<SessionId, StationRecord>;
@@ -33,6 +33,8 @@ pub struct Release {
 pub struct SimulatedStation<P> {
     process: Option<Station<P>>,
     start: StartId,
+    /// The cluster's, as the file that it starts with has it.
+    version: ProtocolVersion,
     /// What has been synced. Replace it while the station is down to give that an old or an empty disk.
     pub disk: StationDisk,
     /// What its directory says when it starts.
@@ -45,17 +47,22 @@ pub struct SimulatedStation<P> {
     held: HeldMessages<usize, (SessionId, HostId, Rank, Vec<u32>)>,
 }
 
-fn started<P: Clone>(start: StartId, disk: StationDisk) -> Station<P> {
+fn started<P: Clone>(start: StartId, disk: StationDisk, version: ProtocolVersion) -> Station<P> {
     let mut station = Station::new(start, disk);
-    station.handle(Time::ZERO, StationInput::ClusterVersion(statite_protocol::ProtocolVersion::SEVEN));
+    station.handle(Time::ZERO, StationInput::ClusterVersion(version));
     station
 }
 
 impl<P: Clone> SimulatedStation<P> {
     /// One that is running on an empty disk.
     pub fn new(sync_time: Duration) -> Self {
+        Self::at_version(ProtocolVersion::SEVEN, sync_time)
+    }
+
+    pub fn at_version(version: ProtocolVersion, sync_time: Duration) -> Self {
         Self {
-            process: Some(started(StartId(0), StationDisk::new())),
+            process: Some(started(StartId(0), StationDisk::new(), version)),
+            version,
             start: StartId(0),
             disk: StationDisk::new(),
             initialization: Initialization::Done,
@@ -69,7 +76,7 @@ impl<P: Clone> SimulatedStation<P> {
     pub fn start(&mut self) {
         self.kill();
         self.start.0 += 1;
-        self.process = Some(started(self.start, self.disk.clone()));
+        self.process = Some(started(self.start, self.disk.clone(), self.version));
         self.handle(Time::ZERO, StationInput::Initialization(self.initialization));
     }
 

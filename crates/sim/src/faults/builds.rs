@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use statite_protocol::next_version::as_build;
-use statite_protocol::wire::{self, PeerMessage};
+use statite_protocol::wire::{self, PeerBody, PeerMessage};
 use statite_protocol::{
     Crew, Digest, EntryKind, HostId, Input, Note, ProtocolVersion, Recording, SessionId, StationInput, Time,
     Write,
@@ -160,7 +160,10 @@ impl World {
     }
 
     pub(crate) fn check_build_reads(&mut self, host: HostId, message: &PeerMessage) -> Checked {
-        if self.plan.is_mixed && self.build_of(host) == self.plan.first_version {
+        // A station that has heard of the raise shuts an outdated host out, whatever its sessions' versions.
+        let is_from_raised_station =
+            matches!(&message.body, PeerBody::FromStation(_, it) if it.version > self.plan.first_version);
+        if self.plan.is_mixed && self.build_of(host) == self.plan.first_version && !is_from_raised_station {
             let is_read = as_build(self.plan.first_version, || {
                 wire::decode::<PeerMessage>(&wire::encode(message)).is_ok()
             });
@@ -192,7 +195,11 @@ impl World {
                     Contract,
                     "{at} is raised with a host of the earlier build"
                 );
-                let have_heard = self.faults.builds.has_station_heard == [true; STATIONS];
+                // A revoked station is not waited for, and the source may not know of its replacement yet.
+                let revoked = &self.faults.configurations.newest().revoked;
+                let was_revoked = |station: usize| revoked.iter().any(|it| it.number as usize == station + 1);
+                let have_heard =
+                    (0..STATIONS).all(|it| self.faults.builds.has_station_heard[it] || was_revoked(it));
                 ensure!(have_heard, Contract, "{at} is raised before both stations have heard");
             }
         }

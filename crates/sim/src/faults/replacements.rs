@@ -26,7 +26,7 @@ impl Configurations {
         self.versions[self.held.get(&host).copied().unwrap_or(0)].clone()
     }
 
-    fn newest(&self) -> &StationList {
+    pub(super) fn newest(&self) -> &StationList {
         self.versions.last().expect("the first is made with the world")
     }
 }

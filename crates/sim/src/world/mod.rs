@@ -88,12 +88,12 @@ impl World {
         Self {
             network: Network::new(&plan, Rng::new(rng.bits())),
             link: Link::new(plan.seed),
+            stations: std::array::from_fn(|_| Station::new(plan.first_version)),
             plan,
             agenda,
             rng,
             sky,
             hosts,
-            stations: Default::default(),
             terminals: Vec::new(),
             sessions: Vec::new(),
             faults,
