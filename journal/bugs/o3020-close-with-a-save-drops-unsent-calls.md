@@ -1,4 +1,4 @@
-Open. **O3020: if a named service is down for a moment, `close --save` drops every waiting call at once, deletes the session and exits with 0. The restored session does not send them either.** `58693543` delivered them.
+Fixed. **O3020: if a named service is down for a moment, `close --save` drops every waiting call at once, deletes the session and exits with 0. The restored session does not send them either.** `58693543` delivered them.
 
 - **Promise.** A call that a close ends as not sent keeps the session as `unsaved` ([services](../../docs/services.md#the-last-turn)), "unless a save holds that. A restored session carries on with them" ([sessions](../../docs/sessions.md#closing)).
 - **Trigger.** The server refuses connections for 2 s, as at a restart. `close --save`, which is the first half of every restore, comes meanwhile. Three calls without a deadline are waiting. It makes no difference whether the service honours keys.
@@ -6,12 +6,7 @@ Open. **O3020: if a named service is down for a moment, `close --save` drops eve
   Only the close's own text names them as not sent. `restore` says that they may have been carried out, and a repeated close says nothing once the session is deleted.
 - **Cause.** The fix of [O2645](o2645-close-does-not-end-an-unsent-call.md) brought it in. `Pending::send` in `source/calls.rs` calls `stop_if_unreachable` as soon as turns have stopped, on the ground that the server "has had 5 s or its `closing_time`". With `--save`, turns stop at once, so it has had no time.
   `Ledger::has_failure_beyond` then ignores the failure because `closes_with_save` is set. That is right for effects, whose rejections a restore finds. But a restore makes each call without an answer unknown.
-- **Suggested fix.** Leave a close for a save as it was in `58693543`. It then delivers the calls when the server returns, the save is still made meanwhile, and `--force` ends it.
-
-      -        if calling.committed.closure != Closure::Open {
-      +        if calling.committed.closure != Closure::Open && !calling.committed.closes_with_save {
-
-  The field must become `pub(crate)`. This patch has not been compiled. Also say in sessions.md that a restored app is told that an unsent call is unknown, even if the save has it as not sent.
+- **Fix.** A close for a save delivers its calls when the server returns, as in `58693543`. The save is still made meanwhile, and `--force` ends it.
 
 Found by a model that tested the fixes since `58693543`.
 

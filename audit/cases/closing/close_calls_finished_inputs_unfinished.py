@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 from close_hides_abandoned_inputs import PROGRAM
-from harness import Cluster, apps, case, demand, expected_to_fail, machine, need, orders, wait, wait_for
+from harness import Cluster, apps, case, demand, machine, need, orders, wait, wait_for
 
 
 def close(is_paused: bool) -> None:
@@ -36,7 +36,6 @@ def close(is_paused: bool) -> None:
 
 
 @case("O3021", seconds=30)
-@expected_to_fail("the app finished every input")
 def after_a_pause() -> None:
     close(is_paused=True)
 

@@ -4,7 +4,7 @@ save holds that. A restored session carries on with them".
 Trigger: a named service is down for 3 s, and `close --save` comes meanwhile.
 """
 
-from harness import Cluster, case, demand, expected_to_fail, need, orders, say, wait, wait_for
+from harness import Cluster, case, demand, need, orders, say, wait, wait_for
 
 PATHS = ["/first", "/second", "/third"]
 NOT_SENT = -1
@@ -35,7 +35,6 @@ def close_during_an_outage(with_a_save: bool) -> None:
 
 
 @case("O3020", seconds=30)
-@expected_to_fail("nobody sends its calls")
 def with_a_save() -> None:
     close_during_an_outage(with_a_save=True)
 

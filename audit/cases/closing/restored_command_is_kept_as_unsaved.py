@@ -3,7 +3,7 @@
 Trigger: a WASI command was busy at a `close --save`. It is restored, finishes that work, and blocks in `read`.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait_for
+from harness import Cluster, apps, case, demand, wait_for
 
 PROGRAM = """#include <poll.h>
 #include <unistd.h>
@@ -33,7 +33,6 @@ def close_restore_and_close(line: bytes) -> None:
 
 
 @case("T3023")
-@expected_to_fail("unfinished input")
 def that_was_busy_at_the_save() -> None:
     close_restore_and_close(b"Wait for more\n")
 

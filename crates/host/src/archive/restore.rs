@@ -3,7 +3,7 @@
 use statite_admin::{AssetSource, NewSession, Operator, OperatorError};
 use statite_membrane::{Bundle, Engine};
 use statite_protocol::{
-    Ancestor, BaseMetadata, Divergence, Ledger, Needs, Seq, SessionSpec, SiteId, Term, Trusting, wire,
+    Ancestor, App, BaseMetadata, Divergence, Ledger, Needs, Seq, SessionSpec, SiteId, Term, Trusting, wire,
 };
 use statite_transfer::Base;
 
@@ -67,6 +67,9 @@ impl Archive {
             machine.app.keeps_event_for_next_version() || machine.dropped_event().is_some();
         let (ledger, mut base_metadata) =
             (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
+        if machine.app.is_amid_input() {
+            base_metadata.ledger.forget_tickets();
+        }
         if would_drop_event {
             base_metadata.inherit_suspension(&ledger);
         }

@@ -8,6 +8,10 @@ use super::Ledger;
 use crate::wire::{SessionStatus, Untold};
 use crate::{CallStage, ClientId, Seq, Tenure};
 
+/// A close gives it to the clients of a command that waits for input with a timeout. That may yet write to them, but it has
+/// no input left.
+pub(crate) const TICKET_OF_A_POLL: u64 = u64::MAX;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Owed {
     /// Acknowledged inputs that the app has not finished with. `None` if the session's version does not report them.
@@ -51,6 +55,11 @@ impl Owed {
 }
 
 impl Ledger {
+    /// For a restored command. Its tickets are all from its original's close, and it never ends one.
+    pub fn forget_tickets(&mut self) {
+        self.clients.forget_former_tickets();
+    }
+
     pub(crate) fn owed(&self) -> Owed {
         // The owner of the state carries on with the app's own work.
         let if_owner = |count| if self.ownership.tenure == Tenure::Current { count } else { 0 };
@@ -63,7 +72,9 @@ impl Ledger {
                 && !unconfirmed_clients.contains(client)
         });
         Owed {
-            inputs: Some(if_owner(self.clients.tickets().count() as u64)),
+            inputs: Some(if_owner(
+                self.clients.tickets().filter(|it| it.1 != TICKET_OF_A_POLL).count() as u64
+            )),
             jobs: if_owner(self.jobs.unanswered()),
             effects: self.unanswered_effects(),
             calls: self.calls.pending().count() as u64,

@@ -164,7 +164,8 @@ impl Pending {
         let (now, session) = (ctx.now, ctx.session);
         let is_keyed = ctx.host.keyed_services.contains(&open.call.service);
         let Some(sender) = ctx.senders().get_mut(number, at.term) else { return Some(sender_is_lost()) };
-        if calling.committed.closure != Closure::Open {
+        // A close for a save stops the turns at once, and a restored session would not send the call.
+        if calling.committed.closure != Closure::Open && !calling.committed.closes_with_save {
             sender.stop_if_unreachable("the session was closed");
         }
         let due_at = sender.due_at(now, is_keyed, self.deadline);

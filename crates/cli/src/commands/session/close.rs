@@ -222,12 +222,15 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
         }
         _ => why_open(name, &session, closer.has_asked),
     };
-    let owed = session.status().owed();
+    // It was deleted between two looks, so what it owed at the first says nothing of its end.
+    let has_missed_end = is_closed && session.is_open() && session.state() != Some(&State::Unsaved);
+    let owed = if has_missed_end { <_>::default() } else { session.status().owed() };
+    let calls = if has_missed_end { &[][..] } else { &session.status().calls };
     let debts = Debts::of(&owed);
     if let Some(undone) = debts.undone().filter(|_| is_closed) {
         text += &format!("\nIts turns had stopped, so {undone}");
     }
-    text.extend(open_calls::lines(&session.status().calls).map(|line| format!("\nCall {line}")));
+    text.extend(open_calls::lines(calls).map(|line| format!("\nCall {line}")));
     if let Some((directory, is_saved)) = args.save.zip(is_saved) {
         text += &match is_saved {
             true => format!("\nAll that it acknowledged is saved in {}", directory.display()),
@@ -239,7 +242,7 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
     let waiting = waits_for(&session).filter(|_| !is_closed);
     let mut json = json!({
         "id": id, "closed": is_closed, "state": state, "waits_for": waiting, "saved": is_saved, "silent_stations": silent,
-        "calls": open_calls::json(&session.status().calls),
+        "calls": open_calls::json(calls),
     });
     owed::add_to_json(&owed, &mut json);
     Ok(Outcome { json, text, is_success: is_closed && silent.is_empty() })
