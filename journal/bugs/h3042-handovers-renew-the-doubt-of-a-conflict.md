@@ -1,4 +1,4 @@
-Open. **H3042: under a moving sky, a true bare 409 from a service that honours keys never reaches the app, and no later call to that service is sent.** After 420 s and three planned handovers, the server had been asked 103 times, and the next call was still waiting. A call with a deadline ends as unknown instead.
+Open. **H3042: under a moving sky, a true bare 409 from a service that honours keys never reaches the app, and no later call to that service is sent.** After 420 s and three planned handovers, the server had been asked 103 times, and the next call was still waiting. Under a still sky the app has its answer after 302 s. A call with a deadline ends as unknown instead.
 
 - **Promise.** A bare 409 or 423 is given to the app after 5 minutes ([conflicts](../../docs/outside-service.md#conflicts)), and a planned handover changes nothing for a call ([services](../../docs/services.md#results)).
 - **Trigger.** No fault. The service has `honours_keys = true` and the default `retrying_gateway`, and answers a call that has no deadline with 409. The session moves at least once in every 5 minutes, as it does under satellites.
