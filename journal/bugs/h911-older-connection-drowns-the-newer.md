@@ -15,3 +15,8 @@ Found by the tester of clients and connectors.
 
 ## Fix
 Both forms of the case have passed since the clients' hellos were changed for [H425](h425-twins-in-step.md). That this change is the one that mended them is inferred, and was not tried alone. No cost is known.
+
+## Its second cause
+`with_no_fault` failed once in CI after [the judge of moves](../one-judge-of-moves.md) came in, with 25 moves in 10 s. The fix above had only made the bug rare, and needless moves had hidden the rest.
+A host answers where a token last spoke. If the newer connection has the lower place, each of its hellos is followed in the same tick by the older one's inputs, which then gets the answer.
+In each tick a station now sends for the connections that have no source yet after all others. So they are always in the order of the control. The case is unchanged.

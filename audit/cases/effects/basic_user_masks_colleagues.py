@@ -5,7 +5,7 @@ import http.server
 import json
 import threading
 
-from harness import Cluster, case, demand, expected_to_fail, need, orders
+from harness import Cluster, case, demand, need, orders
 from harness.orders import PORT, order, results
 
 SECRET = "statite@northwind-energy.com:9f2c41d07be35a68c1d4"
@@ -37,7 +37,6 @@ def read_a_work_order(more: str = "") -> None:
 
 
 @case("O3040")
-@expected_to_fail("the answer has no secret in it")
 def by_default() -> None:
     read_a_work_order()
 

@@ -7,7 +7,7 @@ import os
 import threading
 
 from cluster_one_process_at_a_time import RELEASED
-from harness import Cluster, case, demand, expected_to_fail, machine, need, orders, say
+from harness import Cluster, case, demand, machine, need, orders, say
 from harness.orders import PORT, order, results
 
 KEY = "9f2c41d07be35a"
@@ -48,7 +48,6 @@ def read_the_account(*, has_new_hosts: bool) -> None:
 
 
 @case("S3043")
-@expected_to_fail("the app was given the key")
 def before_the_raise() -> None:
     read_the_account(has_new_hosts=True)
 

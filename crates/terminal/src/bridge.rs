@@ -64,6 +64,7 @@ pub(crate) struct Bridge {
     transients: Option<Box<Transients>>,
     meter: Option<Meter>,
     warned: bool,
+    pub has_source: bool,
     /// The last refusal that the headset was told, if it waits for an operator.
     suspension: Option<Refusal>,
     heard_at: Instant,
@@ -131,6 +132,7 @@ impl Bridge {
             output_parts,
             transients,
             warned: false,
+            has_source: false,
             suspension: None,
             heard_at: now,
             alive_at: now,
@@ -301,6 +303,7 @@ impl Bridge {
             }
             ClientEvent::Moved { term, host } => {
                 self.registration.mark_served();
+                self.has_source = true;
                 self.write(ToHeadset::Moved { term, host, seal: self.driver.seal().map(SealText) }.into())?;
                 // A suspended session moves too, which a headset must not take for service.
                 match self.suspension.clone().filter(|it| self.driver.refusal() == Some(it)) {

@@ -104,7 +104,12 @@ impl EventLoop {
             let now = Instant::now();
             if now >= self.hub.next_tick() {
                 self.look_at_sockets(&mut events);
-                self.for_each(|bridge| bridge.send_to_hosts(now));
+                // A host answers where a token last spoke, so a new connection must speak after a busy older one.
+                for has_source in [true, false] {
+                    self.for_each(
+                        |it| if it.has_source == has_source { it.send_to_hosts(now) } else { Ok(()) },
+                    );
+                }
                 self.kept.retain_mut(|kept| kept.send_to_hosts(now));
                 self.hub.flush();
             }

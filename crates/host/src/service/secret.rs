@@ -55,7 +55,13 @@ impl Secret {
             let Some((user, password)) = halves else { continue };
             let secret_halves = match service.secret_part() {
                 Some(SecretPart::User) => vec![user],
-                None if user.len() >= SHORTEST_KEY => vec![user, password],
+                // Such a password is a placeholder, so the user is the key.
+                None if password.len() <= 1 => vec![user],
+                None if user.len() >= SHORTEST_KEY => {
+                    // It may be a mail address, whose domain is no secret.
+                    add(user, false);
+                    vec![password]
+                }
                 Some(SecretPart::Password) | None => vec![password],
             };
             secret_halves.into_iter().filter(|it| it.len() >= SHORTEST).for_each(|it| add(it, true));
