@@ -17,8 +17,8 @@ Seven families of bugs were fixed side by side, each by one model, and merged wi
 ## What testers then found
 Four models that had written none of the fixes tried them for half an hour, and found twelve bugs. Eleven came with a fix, or were made common by one. None loses an acknowledged input.
 
-- Mended: O3020, O3021, T3022 and T3023 in the close, and O3040 and S3043 in masking. No new tester has tried these, nor the fixes of R2903 and H911.
-- Open: H3042, T3041, T3001, T3060, R3000 and S3061. Each changes a rule of safety or the judge, and there was one run of CI left. No fix was undone for them, since each old bug was a loss or a wrong answer, or the collapse of the 600.
+- Mended: O3020, O3021 and T3023 in the close, and O3040 and S3043 in masking. No new tester has tried these, nor the fixes of R2903 and H911.
+- Open: H3042, T3041, T3001, T3060, T3022, R3000 and S3061. Each fix changes a rule of safety, a format or the judge, and there was one run of CI left. No fix was undone for them, since each old bug was a loss or a wrong answer, or the collapse of the 600.
   H3042 is the worst: it takes no fault, and stops a service's calls for good.
 
 ## What the fixes cost

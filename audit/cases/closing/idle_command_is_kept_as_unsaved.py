@@ -3,7 +3,7 @@
 Trigger: a WASI command waits for its next input in a `poll` that has a timeout, as most event loops do.
 """
 
-from harness import Cluster, apps, case, demand, need, wait_for
+from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
 
 PROGRAM = """#include <poll.h>
 #include <unistd.h>
@@ -28,6 +28,7 @@ def close_when_idle(timeout_ms: int) -> None:
 
 
 @case("T3022")
+@expected_to_fail("unfinished inputs")
 def in_a_poll_with_a_timeout() -> None:
     close_when_idle(3_600_000)
 

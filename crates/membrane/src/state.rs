@@ -72,10 +72,6 @@ impl State {
         self.process.as_ref().is_some_and(|it| is_busy(it) || self.timers.earliest().is_some())
     }
 
-    pub fn awaits_input(&self) -> bool {
-        self.process.as_ref().is_some_and(|it| it.stdin.is_awaited && it.stdin.len() == 0)
-    }
-
     /// Each line that is left gets a turn, and new inputs wait so that none is blamed for it.
     pub fn resume_if_unread(&mut self) {
         if self.process.as_ref().is_some_and(|it| it.stdin.is_awaited && it.stdin.len() > 0) {

@@ -8,10 +8,6 @@ use super::Ledger;
 use crate::wire::{SessionStatus, Untold};
 use crate::{CallStage, ClientId, Seq, Tenure};
 
-/// A close gives it to the clients of a command that waits for input with a timeout. That may yet write to them, but it has
-/// no input left.
-pub(crate) const TICKET_OF_A_POLL: u64 = u64::MAX;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Owed {
     /// Acknowledged inputs that the app has not finished with. `None` if the session's version does not report them.
@@ -72,9 +68,7 @@ impl Ledger {
                 && !unconfirmed_clients.contains(client)
         });
         Owed {
-            inputs: Some(if_owner(
-                self.clients.tickets().filter(|it| it.1 != TICKET_OF_A_POLL).count() as u64
-            )),
+            inputs: Some(if_owner(self.clients.tickets().count() as u64)),
             jobs: if_owner(self.jobs.unanswered()),
             effects: self.unanswered_effects(),
             calls: self.calls.pending().count() as u64,
