@@ -88,13 +88,13 @@ fn stored_types_change_only_with_the_version() {
         ("Ledger", shape::<Ledger>(&[]), "90a2f360"),
         ("StationRecord", shape::<StationRecord>(&[]), "67a4408a"),
         ("Header", shape::<Header>(&[]), "9a34eeed"),
-        ("ReplicaMetadata of 7", shape_in::<ReplicaMetadata>(7, &spec()), "?"),
-        ("Tombstone of 7", shape_in::<Tombstone>(7, &[]), "?"),
-        ("Recording of 7", shape_in::<Recording>(7, &[]), "?"),
-        ("Crew of 7", shape_in::<Crew>(7, &[]), "?"),
-        ("BaseMetadata of 7", shape_in::<BaseMetadata>(7, &[]), "?"),
-        ("Ledger of 7", shape_in::<Ledger>(7, &[]), "?"),
-        ("StationRecord of 7", shape_in::<StationRecord>(7, &[]), "?"),
+        ("ReplicaMetadata of 7", shape_in::<ReplicaMetadata>(7, &spec()), "e055a5d7"),
+        ("Tombstone of 7", shape_in::<Tombstone>(7, &[]), "78fc8220"),
+        ("Recording of 7", shape_in::<Recording>(7, &[]), "e3ab01d1"),
+        ("Crew of 7", shape_in::<Crew>(7, &[]), "453f8d70"),
+        ("BaseMetadata of 7", shape_in::<BaseMetadata>(7, &[]), "8e04cc29"),
+        ("Ledger of 7", shape_in::<Ledger>(7, &[]), "c1b6d134"),
+        ("StationRecord of 7", shape_in::<StationRecord>(7, &[]), "0c7607e4"),
     ];
     let changed =
         Vec::from_iter(shapes.iter().filter(|(_, now, known)| now != known).map(|it| (it.0, &it.1)));
