@@ -315,3 +315,8 @@ Both are checks of the simulator's own set-up, in `faults/builds.rs`, and failed
 
 - A session must not be raised before both stations have heard. Seed 46000000026 revoked one first, and [the manual](../docs/upgrading.md#after-the-raise) says that a revoked station is not waited for. The check now leaves that one out.
 - No outdated host may be sent what it cannot read. A station's report has a field of version 7 once that station has heard of the raise, whatever the session's version. A real station shuts such a host out at that moment, which the simulator does not model, so those reports are left out. Any report from before that is still checked.
+
+## Half of the hosts, just after their start
+
+`half_of_the_hosts_take_a_layout_only_with_a_flag_and_only_a_majority_confirms_it` failed once, on a busy machine. `apply` was refused, but not with "only 2 of 4 hosts", and the test did not print the reason. It did not recur in over 30 runs.
+By reading, a host counts only once a neighbour has answered it, and a command does not wait for that if it could not make a majority anyway. So the true message would be "only 1 of 4". The set-up now waits until both hosts count, and the test prints the refusal. Its demands are unchanged.

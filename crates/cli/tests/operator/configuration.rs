@@ -430,6 +430,8 @@ fn half_of_the_hosts_take_a_layout_only_with_a_flag_and_only_a_majority_confirms
     let mut fleet = Fleet::start();
     (0..2).for_each(|host| fleet.kill(host));
     fleet.edit_cluster("cluster.toml", add_site);
+    // A host that has only just started counts once a neighbour has answered it.
+    eventually("both others count", || fleet.output("cluster diff").1.contains("only 2 of 4 hosts"));
     let refusal = fleet.failure(2, "cluster apply");
     assert!(refusal.contains("only 2 of 4 hosts"), "{refusal}");
     assert_eq!(fleet.failed_json("cluster apply --without-majority")["version"], 2);
