@@ -313,8 +313,10 @@ A model that wrote none of them checked them by reading, and ran nothing. Cases 
 
 Both are checks of the simulator's own set-up, in `faults/builds.rs`, and failed once seeds were drawn anew.
 
-- A session must not be raised before both stations have heard. Seed 46000000026 revoked one first, and [the manual](../docs/upgrading.md#after-the-raise) says that a revoked station is not waited for. The check now leaves that one out.
-- No outdated host may be sent what it cannot read. A station's report has a field of version 7 once that station has heard of the raise, whatever the session's version. A real station shuts such a host out at that moment, which the simulator does not model, so those reports are left out. Any report from before that is still checked.
+- A session must not be raised before both stations have heard. Seed 46000000026 revoked one first, and [the manual](../docs/upgrading.md#after-the-raise) says that a revoked station is not waited for. The check now leaves that one out, and its replacement too, of which the source may not know. That is weaker than it need be.
+- No outdated host may be sent what it cannot read. A station's report has a field of version 7 once that station has heard of the raise, whatever the session's version. Such reports are left out, which is weaker. That station refuses an outdated host, but a peer that has yet to hear can still relay a report to it, which it then drops as malformed. Any report from before the raise is still checked.
+
+A model that wrote neither has read both, and the next change. It also noted that no simulated check of a base ever fails, so nothing tests that retry of R2903's fix.
 
 ## Half of the hosts, just after their start
 

@@ -57,11 +57,12 @@ impl Secret {
                 Some(SecretPart::User) => vec![user],
                 // Such a password is a placeholder, so the user is the key.
                 None if password.len() <= 1 => vec![user],
-                None if user.len() >= SHORTEST_KEY => {
-                    // It may be a mail address, whose domain is no secret.
+                // The domain of a mail address is no secret.
+                None if user.len() >= SHORTEST_KEY && user.contains('@') => {
                     add(user, false);
                     vec![password]
                 }
+                None if user.len() >= SHORTEST_KEY => vec![user, password],
                 Some(SecretPart::Password) | None => vec![password],
             };
             secret_halves.into_iter().filter(|it| it.len() >= SHORTEST).for_each(|it| add(it, true));

@@ -160,7 +160,7 @@ impl World {
     }
 
     pub(crate) fn check_build_reads(&mut self, host: HostId, message: &PeerMessage) -> Checked {
-        // A station that has heard of the raise shuts an outdated host out, whatever its sessions' versions.
+        // A station that has heard of the raise no longer serves an outdated host, whatever its sessions' versions.
         let is_from_raised_station =
             matches!(&message.body, PeerBody::FromStation(_, it) if it.version > self.plan.first_version);
         if self.plan.is_mixed && self.build_of(host) == self.plan.first_version && !is_from_raised_station {

@@ -222,9 +222,12 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
         }
         _ => why_open(name, &session, closer.has_asked),
     };
-    // It was deleted between two looks, so what it owed at the first says nothing of its end.
+    // It was deleted between two looks, so the work that was under way at the first may have been done.
     let has_missed_end = is_closed && session.is_open() && session.state() != Some(&State::Unsaved);
-    let owed = if has_missed_end { <_>::default() } else { session.status().owed() };
+    let mut owed = session.status().owed();
+    if has_missed_end {
+        (owed.inputs, owed.jobs) = (None, 0);
+    }
     let calls = if has_missed_end { &[][..] } else { &session.status().calls };
     let debts = Debts::of(&owed);
     if let Some(undone) = debts.undone().filter(|_| is_closed) {

@@ -46,7 +46,7 @@ pub fn known_to_stations(operator: &mut Operator, session: &SessionSurvey) -> Kn
         }
         if !barred.is_empty() {
             risks.push(format!(
-                "It may forget that it has revoked {}. Revoke them again.",
+                "It may forget that it has revoked {}. Revoke those again, and any others.",
                 numbers(&Vec::from_iter(barred))
             ));
         }
