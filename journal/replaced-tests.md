@@ -322,3 +322,8 @@ A model that wrote neither has read both, and the next change. It also noted tha
 
 `half_of_the_hosts_take_a_layout_only_with_a_flag_and_only_a_majority_confirms_it` failed once, on a busy machine. `apply` was refused, but not with "only 2 of 4 hosts", and the test did not print the reason. It did not recur in over 30 runs.
 By reading, a host counts only once a neighbour has answered it, and a command does not wait for that if it could not make a majority anyway. So the true message would be "only 1 of 4". The set-up now waits until both hosts count, and the test prints the refusal. Its demands are unchanged.
+
+## K2745's case
+
+It came in as expected to fail, but shows its bug only if a gap between late inputs happens to pass 2 s. In one run of CI none did in nine tries, which failed that run, although the checker's mistake is still there.
+A unit test now gives the checker that history, and is expected to fail in every run. The case keeps its demand, and is advisory until the bug is fixed. Nobody else has checked this change.

@@ -7,3 +7,5 @@ Open. **K2745: the lab's report says that a refused client was told nothing.** T
 Found by a model, on real processes at `58693543`.
 
     audit/cases/run K2745
+
+That case shows it only in some runs. The unit test `a_client_that_stays_refused_is_not_called_untold` decides, and is expected to fail.

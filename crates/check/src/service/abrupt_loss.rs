@@ -152,4 +152,23 @@ mod tests {
         };
         assert_eq!([None, Some(ms(1010))].map(resume), [ms(10), ms(2510)]);
     }
+
+    /// K2745 is open. The client never reopens here.
+    #[test]
+    #[should_panic(expected = "nothing was served or refused")]
+    fn a_client_that_stays_refused_is_not_called_untold() {
+        let ms = Duration::from_millis;
+        let fault = Fault {
+            kind: "delay".into(),
+            lasts: ms(12_000),
+            severity: Severity::Single,
+            delays_packets: true,
+        };
+        let mut check = AbruptLoss::default();
+        check.fault(ms(1000), &fault, None, None);
+        check.refused(ms(2800), Some(ms(1000)));
+        check.served(ms(3600), ms(1000), Some(ms(1010)));
+        check.served(ms(6500), ms(1010), Some(ms(1020)));
+        judge(&fault, check.finish()[0].1, &Limits::default()).unwrap();
+    }
 }
