@@ -149,6 +149,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | Decision | Outcome |
 |---|---|
 | [What the farm's slowest inputs are made of](the-farms-tail.md) | The shared disk, a saturated live thread and the machine's host. Two remedies were reverted |
+| [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The 150 and the 600 with stations: threads mostly wake, send and wait |
 | [Where the time goes](where-the-time-goes.md) | Processor time, waiting and the phases of a handover, beside their limits, at the largest size of one machine |
 | [Details moved from the manual](details-moved-from-the-manual.md) | Tuning that the pages for apps' authors used to describe |
 | [What the fixes cost](cost-of-the-fixes.md) | About 9 ms more latency on the farm, and a longer pause |
