@@ -13,8 +13,10 @@ use crate::booking::{BaseStatus, BookedBase};
 use crate::ids::HostId;
 use crate::salt::scatter;
 
-/// Changes gain nothing by being further apart than this, on average. A session that is alone does not wait.
+/// Changes gain nothing by being further apart than this, on average.
 const SPACING: Duration = Duration::from_millis(500);
+/// A host can make a change for so many other sessions at once, so a small site keeps all of its spare time.
+const FEW: usize = 3;
 /// Keeps a session's place in the order independent of its other draws.
 const SUBJECT: u64 = u64::MAX - 1;
 
@@ -27,7 +29,7 @@ impl Planner<'_> {
         slots: &[&CrewSlot],
         bases: &[BookedBase],
     ) -> Vec<(HostId, Duration)> {
-        let others = situation.bookings.others_than(situation.salt);
+        let others = situation.bookings.others_than(situation.salt).saturating_sub(FEW);
         let mut crew = situation.members.iter().chain([&situation.source]);
         let is_routine = !situation.needs_repair
             && situation.pinned.is_none()
