@@ -111,8 +111,10 @@ def main() -> None:
     lab.communicate()
     for each in probes:
         each.join()
-    report(out, began, stolen, read_requests(trace) if perf else [])
+    requests = read_requests(trace) if perf else []
     trace.unlink(missing_ok=True)
+    (out / "requests.json").write_text(json.dumps({"began": began, "requests": requests}))
+    report(out, began, stolen, requests)
 
 
 if __name__ == "__main__":
