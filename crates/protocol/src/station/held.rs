@@ -70,6 +70,11 @@ impl<C: Ord, T> HeldMessages<C, T> {
         });
     }
 
+    /// Each message's client, and since when it has been held.
+    pub fn waiting(&self) -> impl Iterator<Item = (&C, Time)> {
+        self.queues.iter().flat_map(|((_, client), queue)| queue.iter().map(move |it| (client, it.since)))
+    }
+
     pub fn counts(&self) -> HeldCounts {
         self.counts
     }
