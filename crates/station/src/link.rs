@@ -15,8 +15,6 @@ use statite_cluster::Cluster;
 use statite_net::{BindError, Config, Credential, Endpoint, Event, Peer, StationId};
 use statite_protocol::wire::{self, Vouch};
 
-use crate::pace::Tally;
-
 /// An idle link carries an empty datagram this often.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
 const CUT_AFTER: Duration = Duration::from_secs(1);
@@ -26,11 +24,8 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 /// So many are sure to fit one packet.
 const VOUCHES_AT_ONCE: usize = 24;
 
-pub(crate) enum LinkMessage {
-    Vouches(Vec<Vouch>),
-    /// It follows an empty list of vouches. Version 6 drops that, and so needs no other treatment.
-    Tally(Tally),
-}
+/// What has arrived, each list with its sender's number.
+pub(crate) type Vouches = Vec<(u32, Vec<Vouch>)>;
 
 #[derive(Clone, Debug, Default)]
 pub struct LinkSettings {
@@ -62,13 +57,6 @@ struct Other {
     listed_at: Instant,
     heard_at: Option<Instant>,
     call_at: Instant,
-}
-
-impl LinkMessage {
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let tally = |_| wire::decode(bytes).map(|(_, tally): (Vec<Vouch>, _)| Self::Tally(tally));
-        wire::decode(bytes).map(Self::Vouches).or_else(tally).ok()
-    }
 }
 
 impl AsFd for SiteLink {
@@ -142,20 +130,13 @@ impl SiteLink {
         state.flush(now);
     }
 
-    pub fn send_vouches(&self, vouches: &[Vouch]) {
-        if !vouches.is_empty() {
-            self.send(vouches.chunks(VOUCHES_AT_ONCE).map(|it| wire::encode(&it)));
-        }
-    }
-
-    pub fn send_tally(&self, tally: Tally) {
-        self.send([wire::encode(&(Vec::<Vouch>::new(), tally))].into_iter());
-    }
-
     /// To each of the others that is connected.
-    fn send(&self, messages: impl Iterator<Item = Bytes>) {
+    pub fn send(&self, vouches: &[Vouch]) {
+        if vouches.is_empty() {
+            return;
+        }
         let State { endpoint, others, .. } = &mut *self.lock();
-        for bytes in messages {
+        for bytes in vouches.chunks(VOUCHES_AT_ONCE).map(|it| wire::encode(&it)) {
             for &id in others.keys() {
                 let _ = endpoint.send_datagram(Peer::Station(id), &bytes);
             }
@@ -170,13 +151,12 @@ impl SiteLink {
         state.endpoint.next_deadline().into_iter().fold(state.heartbeat_at, Instant::min)
     }
 
-    /// What has arrived, each with its sender's number.
-    pub fn receive(&self) -> Vec<(u32, LinkMessage)> {
+    pub fn receive(&self) -> Vouches {
         self.lock().receive()
     }
 
     /// `None` if another thread is using the link. That one may have lost its core in a system call.
-    pub fn try_receive(&self) -> Option<Vec<(u32, LinkMessage)>> {
+    pub fn try_receive(&self) -> Option<Vouches> {
         self.state.try_lock().ok().map(|mut it| it.receive())
     }
 
@@ -196,7 +176,7 @@ impl SiteLink {
 }
 
 impl State {
-    fn receive(&mut self) -> Vec<(u32, LinkMessage)> {
+    fn receive(&mut self) -> Vouches {
         let (Self { endpoint, others, events, .. }, now, mut messages) = (self, Instant::now(), Vec::new());
         endpoint.receive(events);
         for event in events.drain(..) {
@@ -207,7 +187,7 @@ impl State {
             };
             if let Some(other) = others.get_mut(&id) {
                 other.heard_at = Some(now);
-                messages.extend(LinkMessage::decode(&bytes).map(|it| (id.number, it)));
+                messages.extend(wire::decode(&bytes).ok().map(|it| (id.number, it)));
             }
         }
         messages

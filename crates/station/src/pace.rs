@@ -1,79 +1,45 @@
-//! How long a station lets marks gather between its syncs.
+//! When a station next reads its sockets after a sync.
 //!
-//! A busy session's marks come a hop before its outputs, and a sync costs the same for one mark as for a hundred. So syncs
-//! are spaced as widely as they can be while few of the site's messages wait for one. Each station counts that for its own
-//! clients, and tells the others, since every message waits for them all.
+//! A sync costs the same for one mark as for a hundred, and a busy session's marks come a hop before its outputs. So a busy
+//! station lets packets gather, and syncs once in each tick. Ticks follow the wall clock, since a message waits for the later
+//! of its site's stations. Times here are since the epoch.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use statite_protocol::Time;
-
-/// It bounds what the few sessions lose whose marks do not come early, at a site where most do.
-const LONGEST_INTERVAL: Duration = Duration::from_millis(2);
-const WIDEN_BY: Duration = Duration::from_micros(100);
-const NARROW_BY: Duration = Duration::from_micros(300);
-/// One message in so many may wait.
-const MAY_WAIT_ONE_IN: u64 = 8;
-const REVIEW_EVERY: Duration = Duration::from_millis(50);
-const TALLY_LIFE: Duration = Duration::from_millis(200);
-const HURRY_FOR: Duration = Duration::from_millis(50);
-
-/// Of the messages that came for one station's clients between two reviews.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Tally {
-    pub came: u32,
-    pub waited: u32,
-}
+const TICK: Duration = Duration::from_millis(1);
+/// Clients send on whole ticks, and are not to wait for a core then.
+const PHASE: Duration = Duration::from_micros(500);
+/// A source that waits for no answer sends its notes much further apart.
+const URGENT_NOTES_WITHIN: Duration = Duration::from_millis(5);
+/// Longer than a fence takes to reach a near successor, whose first outputs wait for a sync.
+const HURRY_FOR: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Pace {
-    interval: Duration,
-    own: Tally,
-    /// By number, each with when it came.
-    others: BTreeMap<u32, (Time, Tally)>,
-    reviewed_at: Time,
-    hurry_until: Time,
+    read_at: Duration,
+    urged_at: Option<Duration>,
 }
 
 impl Pace {
-    /// The least time from the start of one sync to that of the next.
-    pub fn interval(&self, now: Time) -> Duration {
-        if now < self.hurry_until { Duration::ZERO } else { self.interval }
+    pub fn on_read(&mut self, now: Duration) {
+        self.read_at = now;
     }
 
-    pub fn count(&mut self, came: usize, waited: usize) {
-        self.own.came = self.own.came.saturating_add(came as u32);
-        self.own.waited = self.own.waited.saturating_add(waited as u32);
-    }
-
-    pub fn on_tally(&mut self, now: Time, from: u32, tally: Tally) {
-        self.others.insert(from, (now, tally));
-    }
-
-    /// A source is waiting for answers, as after a fence, or for effects and clients that have no station.
-    pub fn hurry(&mut self, now: Time) {
-        self.hurry_until = now + HURRY_FOR;
-    }
-
-    /// Returns what the other stations are to be told, if a review was due.
-    pub fn review(&mut self, now: Time) -> Option<Tally> {
-        if now.since(self.reviewed_at) < REVIEW_EVERY {
-            return None;
+    /// With the time since that session's last note.
+    pub fn on_note(&mut self, since_last: Duration) {
+        if since_last < URGENT_NOTES_WITHIN {
+            self.urged_at = Some(self.read_at);
         }
-        self.reviewed_at = now;
-        self.others.retain(|_, (at, _)| now.since(*at) < TALLY_LIFE);
-        let own = std::mem::take(&mut self.own);
-        let all = || self.others.values().map(|it| it.1).chain([own]);
-        let (came, waited): (u64, u64) =
-            (all().map(|it| u64::from(it.came)).sum(), all().map(|it| u64::from(it.waited)).sum());
-        self.interval = match came {
-            0 => Duration::ZERO,
-            _ if waited * MAY_WAIT_ONE_IN > came => self.interval.saturating_sub(NARROW_BY),
-            _ => LONGEST_INTERVAL.min(self.interval + WIDEN_BY),
-        };
-        (own.came > 0).then_some(own)
+    }
+
+    /// It is at most a tick, whatever the clock has done.
+    pub fn pause(&self, now: Duration) -> Duration {
+        if self.urged_at.is_some_and(|at| now.abs_diff(at) < HURRY_FOR) {
+            return Duration::ZERO;
+        }
+        let into_tick =
+            Duration::from_nanos(((self.read_at + TICK - PHASE).as_nanos() % TICK.as_nanos()) as u64);
+        (TICK - into_tick).saturating_sub(now.abs_diff(self.read_at))
     }
 }
 
@@ -81,39 +47,39 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// Two stations, of which only the first has clients. Their marks have `spare_us` to spare, and come evenly.
-    fn intervals_after_2_s(stations: &mut [Pace; 2], now: &mut Time, spare_us: u128) -> [u128; 2] {
-        for _ in 0..40 {
-            *now = *now + REVIEW_EVERY;
-            let longest = stations.iter().map(|it| it.interval(*now).as_micros()).fold(1, u128::max);
-            stations[0].count(1000, (1000 * longest.saturating_sub(spare_us) / longest) as usize);
-            let tally = stations[0].review(*now).unwrap();
-            stations[1].on_tally(*now, 1, tally);
-            assert_eq!(stations[1].review(*now), None);
-        }
-        stations.each_ref().map(|it| it.interval(*now).as_micros())
+    /// When a station that always has marks reads them, in µs, if each sync takes `sync_us`.
+    fn reads(pace: &mut Pace, from_us: u64, sync_us: u64) -> [u128; 4] {
+        let mut now = Duration::from_micros(from_us);
+        [(); 4].map(|()| {
+            pace.on_read(now);
+            now += Duration::from_micros(sync_us);
+            now += pace.pause(now);
+            now.as_micros()
+        })
     }
 
     #[test]
-    fn both_stations_use_the_time_that_marks_have_to_spare_and_little_more() {
-        let (mut stations, mut now) = ([Pace::default(), Pace::default()], Time::ZERO);
-        for (spare_us, expected) in [(5000, 2000..=2000), (1000, 900..=1200), (0, 0..=0), (1500, 1400..=1800)]
-        {
-            let [first, second] = intervals_after_2_s(&mut stations, &mut now, spare_us);
-            assert!(first == second && expected.contains(&first), "{first} and {second} for {spare_us}");
+    fn stations_sync_once_a_tick_and_together_and_a_slow_disk_is_not_slowed_further() {
+        for (from_us, sync_us) in [(600, 100), (1100, 350)] {
+            assert_eq!(reads(&mut Pace::default(), from_us, sync_us), [1500, 2500, 3500, 4500]);
         }
+        assert_eq!(reads(&mut Pace::default(), 500, 1200), [1700, 2900, 4100, 5300]);
     }
 
     #[test]
-    fn nothing_gathers_while_a_source_waits_or_once_no_client_is_known_to_have_time() {
-        let (mut stations, mut now) = ([Pace::default(), Pace::default()], Time::ZERO);
-        intervals_after_2_s(&mut stations, &mut now, 5000);
-        stations[0].hurry(now);
-        assert_eq!(
-            [now, now + HURRY_FOR].map(|at| stations[0].interval(at)),
-            [Duration::ZERO, LONGEST_INTERVAL]
-        );
-        stations[1].review(now + TALLY_LIFE);
-        assert_eq!(stations[1].interval(now + TALLY_LIFE), Duration::ZERO);
+    fn nothing_gathers_while_a_source_waits_for_answers() {
+        let mut pace = Pace::default();
+        pace.on_note(Duration::from_millis(25));
+        assert_eq!(reads(&mut pace, 500, 100), [1500, 2500, 3500, 4500]);
+        pace.on_note(Duration::from_millis(2));
+        assert_eq!(reads(&mut pace, 4500, 100), [4600, 4700, 4800, 4900]);
+        assert_eq!(reads(&mut pace, 14_500, 100), [15_500, 16_500, 17_500, 18_500]);
+    }
+
+    #[test]
+    fn a_clock_that_is_put_back_causes_no_long_pause() {
+        let mut pace = Pace::default();
+        pace.on_read(Duration::from_secs(100));
+        assert_eq!(pace.pause(Duration::from_secs(40)), Duration::ZERO);
     }
 }

@@ -19,8 +19,7 @@ use statite_protocol::{
 use crate::comparison::AnswersFor;
 use crate::departures::Departures;
 use crate::error::StationError;
-use crate::link::{LinkMessage, SiteLink};
-use crate::pace::Pace;
+use crate::link::{SiteLink, Vouches};
 use crate::records::Records;
 
 /// How many records are copied to a new file at a time. Clients wait meanwhile.
@@ -66,7 +65,6 @@ struct State {
     station: Station<Sender>,
     /// A client is known by the address of its outlet, and its slot there.
     held: HeldMessages<(usize, Slot), (Arc<Outlet>, Arrival)>,
-    pace: Pace,
     /// They wait for the next sync, in order. The ticket is the last one's.
     unwritten: Vec<Write>,
     ticket: Ticket,
@@ -89,7 +87,6 @@ impl Witness {
         let state = State {
             station: Station::new(StartId(rand::random()), records),
             held: HeldMessages::default(),
-            pace: Pace::default(),
             unwritten: Vec::new(),
             ticket: Ticket(0),
             needs_sync: false,
@@ -134,50 +131,35 @@ impl Witness {
         inputs.for_each(|input| state.station.handle(now, input));
         state.poll(now);
         let to_send = state.is_running.then(|| std::mem::take(&mut state.to_send));
-        self.release(state, |_| ());
+        self.release(state);
         to_send
     }
 
     /// Takes what the site's other stations have sent.
-    pub(crate) fn on_link(&self, messages: Vec<(u32, LinkMessage)>) {
-        if !messages.is_empty() {
+    pub(crate) fn on_link(&self, heard: Vouches) {
+        if !heard.is_empty() {
             let mut state = self.lock();
-            state.on_link(self.now(), messages);
-            self.release(state, |_| ());
+            state.on_link(self.now(), heard);
+            self.release(state);
         }
     }
 
-    /// Gives clients what may now be shown, and tells the other stations what this one vouches for. `then` sees the state
-    /// after that. The threads that this wakes do not find the lock taken.
-    fn release<T>(&self, mut state: MutexGuard<'_, State>, then: impl FnOnce(&mut State) -> T) -> T {
-        let State { station, held, is_running: true, .. } = &mut *state else { return then(&mut state) };
+    /// Gives clients what may now be shown, and tells the other stations what this one vouches for. The threads that this
+    /// wakes do not find the lock taken.
+    fn release(&self, mut state: MutexGuard<'_, State>) {
+        let State { station, held, is_running: true, .. } = &mut *state else { return };
         let (vouches, mut outlets) = (station.take_vouches(), Vec::new());
         held.release(self.now(), station, |&(_, slot), (outlet, arrival), shown, word| {
             outlet.put(slot, arrival, shown, word);
             outlets.push(outlet);
         });
-        let result = then(&mut state);
         drop(state);
-        self.link.send_vouches(&vouches);
+        self.link.send(&vouches);
         outlets.iter().for_each(|it| it.wake());
-        result
     }
 
     pub(crate) fn held_counts(&self) -> HeldCounts {
         self.lock().held.counts()
-    }
-
-    /// See [`Pace::interval`].
-    pub(crate) fn sync_interval(&self) -> Duration {
-        let (mut state, now) = (self.lock(), self.now());
-        let (tally, interval) = (state.pace.review(now), state.pace.interval(now));
-        drop(state);
-        tally.into_iter().for_each(|it| self.link.send_tally(it));
-        interval
-    }
-
-    pub(crate) fn hurry(&self) {
-        self.lock().pace.hurry(self.now());
     }
 
     pub(crate) fn is_sync_due(&self) -> bool {
@@ -205,7 +187,7 @@ impl Witness {
         let (mut state, now) = (self.lock(), self.now());
         state.station.handle(now, StationInput::Synced(ticket));
         state.poll(now);
-        self.release(state, |_| ());
+        self.release(state);
     }
 
     /// Has the next few sessions' records written again. Returns the last of those sessions, if there may be more.
@@ -328,14 +310,9 @@ impl State {
         }
     }
 
-    fn on_link(&mut self, now: Time, messages: Vec<(u32, LinkMessage)>) {
-        for (from, message) in messages {
-            match message {
-                LinkMessage::Vouches(vouches) => {
-                    self.station.handle(now, StationInput::Vouches { from, vouches })
-                }
-                LinkMessage::Tally(tally) => self.pace.on_tally(now, from, tally),
-            }
+    fn on_link(&mut self, now: Time, heard: Vouches) {
+        for (from, vouches) in heard {
+            self.station.handle(now, StationInput::Vouches { from, vouches });
         }
     }
 }
@@ -350,18 +327,15 @@ impl LocalStation for Witness {
     }
 
     fn hold(&self, outlet: &Arc<Outlet>, messages: &mut Vec<(SessionId, Slot, Arrival, Unreleased)>) -> bool {
-        // Vouches wake nobody while the dish's thread syncs, so those that these messages need may not have been read.
-        let (heard, address, came) = (self.link.try_receive(), Arc::as_ptr(outlet).addr(), messages.len());
+        // Vouches wake nobody between syncs, so those that these messages need may not have been read.
+        let (heard, address) = (self.link.try_receive(), Arc::as_ptr(outlet).addr());
         let (could_read, mut state, now) = (heard.is_some(), self.lock(), self.now());
         state.on_link(now, heard.unwrap_or_default());
         for (session, slot, arrival, message) in messages.drain(..) {
             state.held.hold(now, (session, (address, slot)), message, (outlet.clone(), arrival));
         }
-        self.release(state, |State { held, pace, .. }| {
-            let waiting = || held.waiting().filter(|((outlet, _), _)| *outlet == address);
-            pace.count(came, waiting().filter(|&(_, since)| since == now).count().min(came));
-            could_read && waiting().next().is_some()
-        })
+        self.release(state);
+        could_read && self.lock().held.clients().any(|&(outlet, _)| outlet == address)
     }
 
     fn link(&self) -> BorrowedFd<'_> {

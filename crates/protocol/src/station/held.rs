@@ -70,9 +70,9 @@ impl<C: Ord, T> HeldMessages<C, T> {
         });
     }
 
-    /// Each message's client, and since when it has been held.
-    pub fn waiting(&self) -> impl Iterator<Item = (&C, Time)> {
-        self.queues.iter().flat_map(|((_, client), queue)| queue.iter().map(move |it| (client, it.since)))
+    /// Those for which anything is held.
+    pub fn clients(&self) -> impl Iterator<Item = &C> {
+        self.queues.keys().map(|(_, client)| client)
     }
 
     pub fn counts(&self) -> HeldCounts {
