@@ -19,12 +19,12 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from multiprocessing.synchronize import Event
 from pathlib import Path
+from typing import Any
 
-from where import Json, read_machine
-
+Json = dict[str, Any]
 STALL_MS = 10
 PROBE_EVERY_S = 0.002
 # When something began, by the monotonic clock, and how many ms it took.
@@ -32,10 +32,10 @@ Delay = tuple[float, float]
 
 
 def probe(out: Path, name: str, stop: Event) -> None:
-    step: Callable[[], object] = lambda: time.sleep(PROBE_EVERY_S)  # noqa: E731
+    step: Callable[[], object] = lambda: time.sleep(PROBE_EVERY_S)
     if name == "sync":
         file, sector = os.open(out / "probe", os.O_CREAT | os.O_WRONLY | os.O_DIRECT | os.O_DSYNC), mmap.mmap(-1, 4096)
-        step = lambda: os.pwrite(file, sector, 0)  # noqa: E731
+        step = lambda: os.pwrite(file, sector, 0)
     delays = []
     while not stop.is_set():
         began = time.monotonic()
@@ -47,7 +47,8 @@ def probe(out: Path, name: str, stop: Event) -> None:
 
 def read_requests(trace: Path) -> list[tuple[float, str, int]]:
     """When each was queued, by whom and of what kind, and its bytes."""
-    script = subprocess.run(["perf", "script", "-i", trace, "-F", "trace:comm,time,trace"], capture_output=True, text=True, check=False)
+    command = ["perf", "script", "-i", str(trace), "-F", "trace:comm,time,trace"]
+    script = subprocess.run(command, capture_output=True, text=True, check=False)
     found = re.findall(r"(?m)^\s*([A-Za-z-]+).*? ([\d.]+): +\S+ (\w)\w* \d+ \+ (\d+)", script.stdout)
     return [(float(at), f"{thread}:{kind}", int(sectors) * 512) for thread, at, kind, sectors in found]
 
@@ -73,8 +74,8 @@ def report(out: Path, began: float, stolen: list[tuple[float, float]], requests:
           f"in {len(seconds)} s; stolen {stolen[-1][1] - stolen[0][1]:.0f} s; MB {describe(requests, began, stolen[-1][0])}")
     for name, delays in (("sync", syncs), ("sleep", sleeps)):
         ordered = sorted(took for _, took in delays)
-        print(name, "p50/p99/p99.9/max", "/".join(f"{ordered[int(share * (len(ordered) - 1))]:.1f}" for share in (0.5, 0.99, 0.999, 1)),
-              f"over 5 ms: {sum(took > 5 for took in ordered)}")
+        spread = "/".join(f"{ordered[int(share * (len(ordered) - 1))]:.1f}" for share in (0.5, 0.99, 0.999, 1))
+        print(name, "p50/p99/p99.9/max", spread, f"over 5 ms: {sum(took > 5 for took in ordered)}")
     print("second: ms over the median, worst sync, worst sleep, stolen; MB queued around that sync; notices")
     for second in sorted(sorted(seconds, key=lambda it: -it["latency_ms"]["max"])[:14], key=lambda it: it["at_s"]):
         start, end = began + second["at_s"] - 1.1, began + second["at_s"]
@@ -89,20 +90,22 @@ def report(out: Path, began: float, stolen: list[tuple[float, float]], requests:
 def main() -> None:
     if len(sys.argv) < 4 or (out := Path(sys.argv[2])).exists():
         sys.exit(f"{__doc__}\nOUT_DIR must not exist yet.")
-    lab = subprocess.Popen([sys.argv[1], "run", *sys.argv[3:], "--out", out], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-    progress, trace, stop = lab.stderr or [], Path("/dev/shm", f"{out.name}.trace"), multiprocessing.Event()
+    command = [sys.argv[1], "run", *sys.argv[3:], "--out", str(out)]
+    lab = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    progress: Iterable[str] = lab.stderr or []
+    trace, stop = Path("/dev/shm", f"{out.name}.trace"), multiprocessing.Event()
     if not any("offering load" in line for line in progress):
         sys.exit("the run ended before its load began; run it by itself to see why")
     began, stolen = time.monotonic(), []
     probes = [multiprocessing.Process(target=probe, args=(out, name, stop)) for name in ("sync", "sleep")]
     for each in probes:
         each.start()
-    wanted = ["-e", "block:block_bio_queue", "--filter", 'nr_sector >= 32 || rwbs ~ "D*" || rwbs == "W"']
-    perf = shutil.which("perf") and subprocess.Popen(["perf", "record", "-qa", "-k", "monotonic", "--no-buildid", *wanted, "-o", trace])
+    wanted = ["-qak", "monotonic", "-e", "block:block_bio_queue", "--filter", 'nr_sector >= 32 || rwbs ~ "D*" || rwbs == "W"']
+    perf = shutil.which("perf") and subprocess.Popen(["perf", "record", "--no-buildid", *wanted, "-o", trace])
     load = threading.Thread(target=lambda: any("the load has ended" in line for line in progress))
     load.start()
     while load.is_alive():
-        stolen.append((time.monotonic(), read_machine()["stolen"]))
+        stolen.append((time.monotonic(), int(Path("/proc/stat").read_text().split()[8]) / 100))
         load.join(0.1)
     stop.set()
     if perf:
