@@ -64,6 +64,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Windows from element sets](real-windows.md) | Sites lie on the WGS 84 ellipsoid. On a sphere, windows were out by more than a fence's margin |
 | [How a member joins](joining.md) | Its log starts near the present, and it pulls a base that is cut afterwards |
 | [Seeding early](early-seeding.md) | A host that will be wanted soon is seeded as a learner |
+| [Staggering changes of crew](staggering-crews.md) | Each session waits for its own share of the time to spare, before it seeds or swaps a member. With what one fence is made of |
 | [When a learner replaces a voter](swapping-in-a-learner.md) | Once its copy has caught up, and not as soon as it has a base |
 | [What the third voter does](third-voter.md) | It replays. Logging alone saved 2 to 5% of the cost and added 2 ms to the pause |
 | [Slow successors](slow-successors.md) | A copy replays, or fetches changed pages if its measured speed says that they would be sooner |
