@@ -3,10 +3,14 @@
 //! A crew is chosen by when hosts rise and set, which is the same for all of a site's sessions. They would all cut their
 //! bases together, and later swap their voters and delete their old copies together. That stalls their hosts, and any fence
 //! that falls then. So each waits for its own share of the time that the change can spare.
+//!
+//! A drain moves all of a host's sessions at once, and has every crew replace that host. While it is still hot, its
+//! replacements wait until those fences are over, and are then spread over a few seconds.
 
 use std::time::Duration;
 
 use super::crew::CrewSlot;
+use super::successor::Handover;
 use super::{Planner, View};
 use crate::advice::Situation;
 use crate::booking::{BaseStatus, BookedBase};
@@ -17,6 +21,10 @@ use crate::salt::scatter;
 const SPACING: Duration = Duration::from_millis(500);
 /// A host can make a change for so many other sessions at once, so a small site keeps all of its spare time.
 const FEW: usize = 3;
+/// By then the fences of a drain are over, and their clients have settled.
+const AFTER_FENCES: Duration = Duration::from_secs(1);
+/// An operator is waiting, or a host that is about to stop.
+const DRAIN_SPREAD: Duration = Duration::from_secs(4);
 /// Keeps a session's place in the order independent of its other draws.
 const SUBJECT: u64 = u64::MAX - 1;
 
@@ -26,30 +34,39 @@ impl Planner<'_> {
         &self,
         situation: &Situation,
         view: &View,
+        handover: Option<&Handover>,
         slots: &[&CrewSlot],
         bases: &[BookedBase],
     ) -> Vec<(HostId, Duration)> {
         let others = situation.bookings.others_than(situation.salt).saturating_sub(FEW);
-        let mut crew = situation.members.iter().chain([&situation.source]);
-        let is_routine = !situation.needs_repair
+        let mut unwanted = situation.members.iter().filter(|host| situation.avoid.contains(host));
+        let is_drain = unwanted.clone().next().is_some() || situation.avoid.contains(&situation.source);
+        let can_wait = !situation.needs_repair
             && situation.pinned.is_none()
             && view.pass.is_some_and(|pass| pass.rise <= self.now)
-            && crew.all(|host| !situation.avoid.contains(host));
-        if others == 0 || !is_routine {
+            && unwanted.all(|host| situation.hot.contains(host));
+        if others == 0 || !can_wait {
             return Vec::new();
         }
-        let share = scatter(situation.salt, SUBJECT);
+        let (share, spread) = (scatter(situation.salt, SUBJECT), SPACING.mul_f64(others as f64));
         let wait = |slot: &&CrewSlot| {
-            let transfer_time = match bases.iter().find(|base| base.to == slot.host) {
-                None => 0.0,
-                Some(base) if base.status == BaseStatus::Paced => self.transfer_time(situation, slot.host),
-                // Bases take turns on a busy link already, and it must not idle.
-                Some(_) => return None,
+            let (needed_by, least, spread) = if is_drain {
+                // Thin links have no time to spare for a base that was not planned.
+                self.parallel_links(situation.source, slot.host).is_empty().then_some(())?;
+                let as_successor = handover.filter(|it| it.to.host == slot.host);
+                let due = as_successor.map_or(self.last_moment(view), |it| self.successor_due(view, it));
+                (due - self.timing.catch_up, AFTER_FENCES, spread.min(DRAIN_SPREAD))
+            } else {
+                (slot.needed_by, Duration::ZERO, spread)
             };
-            let spare = self.until((slot.needed_by - transfer_time).min(self.now + self.timing.replace));
+            let base = bases.iter().find(|base| base.to == slot.host);
+            let transfer_time = base.map_or(0.0, |_| self.transfer_time(situation, slot.host));
+            let spare = self.until((needed_by - transfer_time).min(self.now + self.timing.replace));
             // The spare time shrinks during the wait. This ends it after `share` of half of what there was at first.
-            let wait = spare.mul_f64(share / (2.0 - share));
-            Some((slot.host, wait.min(SPACING.mul_f64(share * others as f64))))
+            let own = spare.mul_f64(share / (2.0 - share)).min(spread.mul_f64(share));
+            // Bases take turns on a busy link already, and it must not idle.
+            let is_queued = base.is_some_and(|base| base.status != BaseStatus::Paced);
+            Some((slot.host, (least + if is_queued { Duration::ZERO } else { own }).min(spare)))
         };
         slots.iter().filter_map(wait).collect()
     }
