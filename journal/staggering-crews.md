@@ -23,7 +23,7 @@ The sky gives each wanted host a wait, and the source counts it from when that h
 
 - The wait is the session's own share, by salt, of half the time until a role would go unfilled, less the time for the base. So a short window shortens it, and it is never over 22 s of the orbit.
 - It is also at most half a second for each other session that the process knows of, in any cell, beyond three. Four sessions do not wait at all.
-- Nothing waits in a repair, a drain or an operator's move, while the source is out of range, or for a base that queues for a busy link. Nor does the vote of the only host that could stand by.
+- Nothing waits in a repair or an operator's move, for a host that is too slow, while the source is out of range, or for a base that queues for a busy link. Nor does the vote of the only host that could stand by.
 
 | Other option | Why not |
 |---|---|
@@ -45,7 +45,21 @@ One run each on 32 quiet cores, in ms. Before is `8c616b23`, and after is `ab955
 Some of the full station's bases now fall after the end of so short a run. Hosts' cost is the same. The price is that a newcomer is ready later, by at most half of its margin.
 
 **The plane pass gains nothing.** Its bases already queue for their links. Each successor starts to send to the next plane just after its fence, so the pass's later fences fall among those bases, on a machine with 28 of its 32 cores busy.
-From the first fence on, each second's p99 is 70 to 87 where it was 28, also after the last fence. The switch is 7 at the median. So nearly all of that pause is the machine's, or the bases' on it, and little is the fence's.
+From the first fence on, each second's p99 is 70 to 87 where it was 28, also after the last fence. The switch is 7 at the median. The bases share no link with a commit. On a busier machine they took only 2 cores, but with them the live threads waited for a core as long as they ran, where it had been half as long. So nearly all of that pause is the machine's, or the bases' on it, and little is the fence's.
+
+## Drains
+
+A drain does fence all of a host's sessions within about 0.1 s. In the same instant every crew that had the host began to replace it, so each of those fences met all the bases. Those now wait for 1 s, and are then spread over at most 4 s.
+That holds only while the draining host is hot and the source's window has the time, and not across thin links. A drain of five or more sessions therefore ends up to 5 s later.
+
+These runs had 32 of the full station's sessions on 12 cores of a busy machine, and 16 fences each.
+
+| ms | Pause p50, worst | Switch p50, worst | Control p95 |
+|---|---|---|---|
+| Before | 23.6, 37.9; 17.5, 20.8 | 23.6, 37.9; 14.2, 20.9 | 19.9; 20.5 |
+| After | 15.1, 22.5; 3.9, 5.6 | 8.2, 12.9; 4.0, 5.7 | 18.0; 10.2 |
+
+**Sixteen fences together cost no more than one,** in the last and quietest run. So they are not spread, which would only put the later ones among the earlier ones' bases.
 
 ## One fence
 
@@ -72,6 +86,7 @@ From the first fence on, each second's p99 is 70 to 87 where it was 28, also aft
 ## Left alone
 
 - At `ab9559fa`, `Plan::without_incidents(274)` is refused after one fault. The old source's copy diverges as a follower. The other three copies seem to descend from one donor, so nothing is emitted for the 2.0 s in which it replays its whole log.
-- A drain still fences all of a host's sessions within about 50 ms, by the code, and replaces their voter 600 ms later. Spreading those fences would put the later ones among the earlier ones' bases.
+- The plane pass's next bases could wait for its last fence. That would shorten the pause and no input's wait, since the same stalls would come a few seconds later. It would also idle the scarce links for 9 s of 80, before any source knows their load.
+- A host that stalls for 50 to 100 ms a few times sends all its sources away at once. One plane pass on a busy machine had 88 such moves, 39 of them in one second, and some went to a host that set 10 s later. Three quiet runs had none, and one with 26 s stolen had 65.
 - Each cell of a host compiles an app for itself, on two threads that do not give way.
 - On a machine that gave the plane pass a third of the cores that it needs, its 200 sessions made 356 moves for being unheard and 29 for slowness in 83 s.

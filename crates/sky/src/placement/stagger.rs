@@ -39,12 +39,14 @@ impl Planner<'_> {
         bases: &[BookedBase],
     ) -> Vec<(HostId, Duration)> {
         let others = situation.bookings.others_than(situation.salt).saturating_sub(FEW);
-        let mut unwanted = situation.members.iter().filter(|host| situation.avoid.contains(host));
-        let is_drain = unwanted.clone().next().is_some() || situation.avoid.contains(&situation.source);
+        let crew = situation.members.iter().chain([&situation.source]);
+        let mut unwanted = crew.filter(|host| situation.avoid.contains(host)).peekable();
+        let is_drain = unwanted.peek().is_some();
+        let is_hot = |host: &HostId| *host == situation.source || situation.hot.contains(host);
         let can_wait = !situation.needs_repair
             && situation.pinned.is_none()
             && view.pass.is_some_and(|pass| pass.rise <= self.now)
-            && unwanted.all(|host| situation.hot.contains(host));
+            && unwanted.all(|host| situation.draining.contains(host) && is_hot(host));
         if others == 0 || !can_wait {
             return Vec::new();
         }
