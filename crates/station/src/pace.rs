@@ -28,8 +28,13 @@ impl Pace {
     /// With the time since that session's last note.
     pub fn on_note(&mut self, since_last: Duration) {
         if since_last < URGENT_NOTES_WITHIN {
-            self.urged_at = Some(self.read_at);
+            self.hurry();
         }
+    }
+
+    /// Something waits for the next few syncs, or is about to.
+    pub fn hurry(&mut self) {
+        self.urged_at = Some(self.read_at);
     }
 
     /// It is at most a tick, whatever the clock has done.
