@@ -76,7 +76,7 @@ fn it_counts_stations_and_the_ground_grows_to_hold_them() {
     assert!((0.75..=1.25).contains(&(cores / 15.0)), "{cores}");
 
     let ground = |per_site| {
-        let line = format!("scenarios/dense.toml --set stations.per_site={per_site} --machine cores=4");
+        let line = format!("scenarios/fleet-24.toml --set stations.per_site={per_site} --machine cores=4");
         sizing(&line)["run"]["ground_machines"].as_u64().unwrap()
     };
     assert!(ground(2) > ground(0));

@@ -124,7 +124,7 @@ impl Sizer<'_> {
             mean_memory_mib: run.mean_memory_mib + programs_mib,
             peak_memory_mib: run.peak_memory_mib + programs_mib,
             busiest_machine: Use::peak(with_hosts.iter().copied()),
-            busiest_ground_machine: Use::peak(without_hosts.into_iter()),
+            busiest_ground_machine: Use::peak(without_hosts),
             busy_cores_p95: p95_by_copies(with_hosts),
             fullest_by_minute,
             ..run
