@@ -326,4 +326,9 @@ By reading, a host counts only once a neighbour has answered it, and a command d
 ## K2745's case
 
 It came in as expected to fail, but shows its bug only if a gap between late inputs happens to pass 2 s. In one run of CI none did in nine tries, which failed that run, although the checker's mistake is still there.
-A unit test now gives the checker that history, and is expected to fail in every run. The case keeps its demand, and is advisory until the bug is fixed. Nobody else has checked this change.
+A unit test now gives the checker that history, and is expected to fail in every run. The case keeps its demand, and was advisory until the bug was fixed. [Another model has checked this](checks/k2745s-case.md).
+
+## The checkers of promises 10 and 13
+
+The fixes of [K2745](bugs/k2745-refused-client-is-called-untold.md) and [K2746](bugs/k2746-early-successor-is-called-late.md) each remove a wrong verdict. Both cases gate CI now, with their demands unchanged.
+K2745's unit test has the same history, and says that the record would show a reopening. Other tests only fill in the two new fields, with the values that keep the old rules. Nobody else has checked these changes.

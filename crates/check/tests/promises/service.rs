@@ -239,7 +239,14 @@ fn a_successor_is_hot_too_late() {
     let story = Story::new();
     let seeded = |hot_s, source_sets_s| {
         let mut findings = story.findings(&story.events());
-        findings.seedings.push(Seeding { session: 0, host: HostId(1), based_s: 10.0, hot_s, source_sets_s });
+        findings.seedings.push(Seeding {
+            session: 0,
+            host: HostId(1),
+            based_s: 10.0,
+            hot_s,
+            source_sets_s,
+            is_unused: false,
+        });
         findings.judge(1, &story.limits)
     };
     assert_breaks(&seeded(Some(13.9), None), &[]);
