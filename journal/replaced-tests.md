@@ -332,3 +332,7 @@ A unit test now gives the checker that history, and is expected to fail in every
 
 The fixes of [K2745](bugs/k2745-refused-client-is-called-untold.md) and [K2746](bugs/k2746-early-successor-is-called-late.md) each remove a wrong verdict. Both cases gate CI now, with their demands unchanged.
 K2745's unit test has the same history, and says that the record would show a reopening. Other tests only fill in the two new fields, with the values that keep the old rules. Nobody else has checked these changes.
+
+## The station's small directory
+
+`the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.

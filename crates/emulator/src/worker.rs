@@ -333,10 +333,11 @@ impl Worker {
     }
 
     fn ship(&mut self, due_train: &DueTrain, machine: usize) {
-        let Shared { trunks: Some(trunks), clock, .. } = &*self.shared else { return };
+        let Shared { trunks: Some(trunks), clock, settings, .. } = &*self.shared else { return };
         if let Some(datagram) = trunks.ship(machine, self.lane, due_train, clock) {
-            // A thread that is late has the packet's company in its socket already.
-            self.plan(self.step_at + trunks.linger(), Step::Flush { machine, datagram });
+            // It has waited in its socket for up to a beat. A thread that is later than that needs fuller datagrams.
+            let since = self.step_at.max(clock.now().saturating_sub(nanos(settings.beat)));
+            self.plan(since + trunks.linger(), Step::Flush { machine, datagram });
         }
     }
 
