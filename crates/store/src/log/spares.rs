@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{Shared, reserve, segment, stamps};
-use crate::disk::{Aligned, File, PIECE, with_backoff};
+use super::segment::{self, Segment};
+use super::{Shared, reserve, stamps};
+use crate::disk::{Aligned, Contents, File, PIECE, with_backoff};
 
 /// A trim frees many segments at once, and the log then grows into them again. This many are kept even if the
 /// disk is short of room, or the log is not expected to need them.
@@ -42,10 +43,11 @@ impl Spares {
 /// Makes a new spare, out of a pooled file if there is one.
 pub(super) fn make(shared: &Shared) -> io::Result<()> {
     let (path, size) = (shared.directory.join(segment::fresh_name()), shared.settings.segment_bytes);
-    if let Some((draft, file)) = shared.file_pool.take(size..=size) {
+    if let Some((draft, file, contents)) = shared.file_pool.take(size..=size) {
+        let stamped = if contents == Contents::Stamped { size } else { 0 };
         // It may begin like a segment of some other log, so it is blanked before it is named as one of ours.
         return blank(&*file)
-            .and_then(|()| stamp(&*file, 0..size))
+            .and_then(|()| stamp(shared, &*file, stamped..size))
             .and_then(|()| shared.disk.rename(&draft, &path))
             .inspect_err(|_| drop(shared.disk.remove(&draft)))
             .and_then(|()| shared.disk.sync_directory(&shared.directory))
@@ -53,7 +55,7 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
     }
     let file = shared.disk.create(&path)?;
     blank(&*file)
-        .and_then(|()| stamp(&*file, 0..size))
+        .and_then(|()| stamp(shared, &*file, 0..size))
         .and_then(|()| shared.disk.sync_directory(&shared.directory))
         .inspect(|()| shared.spares.put(path.clone()))
         .inspect_err(|_| drop(shared.disk.remove(&path)))
@@ -77,7 +79,7 @@ pub(super) fn recycle(shared: &Shared, path: &Path, stamped: u64, kept: u64) -> 
             && has.is_multiple_of(file.sector() as u64)
         {
             blank(&*file)
-                .and_then(|()| stamp(&*file, stamped..has))
+                .and_then(|()| stamp(shared, &*file, stamped..has))
                 .map(|()| shared.spares.put(path.to_owned()))?;
         } else {
             return Ok(false);
@@ -88,10 +90,23 @@ pub(super) fn recycle(shared: &Shared, path: &Path, stamped: u64, kept: u64) -> 
     if keep().unwrap_or(false) {
         return Ok(());
     }
-    match with_backoff(|| shared.file_pool.put(path)) {
+    match with_backoff(|| shared.file_pool.put_with(path, contents_of(shared, path, stamped))) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => shared.disk.sync_directory(&shared.directory),
     }
+}
+
+/// Reads only what lies beyond `stamped`, and only if that is little, as it is in a segment that was filled.
+fn contents_of(shared: &Shared, path: &Path, stamped: u64) -> Contents {
+    let (rest, mut bytes) = (stamped..shared.settings.segment_bytes, Aligned::default());
+    let is_stamped = rest.end.saturating_sub(rest.start) <= PIECE as u64
+        && shared.disk.open(path).and_then(|file| has_stamps(&*file, rest, &mut bytes)).unwrap_or(false);
+    if is_stamped { Contents::Stamped } else { Contents::Unknown }
+}
+
+fn has_stamps(file: &dyn File, range: Range<u64>, buffer: &mut Aligned) -> io::Result<bool> {
+    segment::read(file, range.clone(), buffer)?;
+    Ok(range.start + buffer.len() as u64 == range.end && stamps::are_all_present(range.start, buffer))
 }
 
 /// Deletes a segment, so that its blocks are not used again for the log.
@@ -110,20 +125,27 @@ fn blank(file: &dyn File) -> io::Result<()> {
 }
 
 /// Writes blanks over each piece of `range` that lacks a stamp, the header's sector aside.
-fn stamp(file: &dyn File, range: Range<u64>) -> io::Result<()> {
+fn stamp(shared: &Shared, file: &dyn File, range: Range<u64>) -> io::Result<()> {
     let (sector, mut bytes, mut has_written) = (file.sector() as u64, Aligned::default(), false);
     for start in ((range.start / sector).max(1) * sector..range.end).step_by(PIECE) {
         let piece = start..range.end.min(start + PIECE as u64);
-        with_backoff(|| {
-            segment::read(file, piece.clone(), &mut bytes)?;
-            if start + bytes.len() as u64 == piece.end && stamps::are_all_present(start, &bytes) {
+        let step = || {
+            if has_stamps(file, piece.clone(), &mut bytes)? {
                 return Ok(());
             }
             has_written = true;
             stamps::write_blanks(file, piece)
-        })?;
+        };
+        if is_running_out(shared) { step() } else { with_backoff(step) }?;
     }
     if has_written { file.sync() } else { Ok(()) }
+}
+
+/// Whether the head is over half full, or is growing, with no spare to follow it. A rest would then save the disk nothing: the
+/// writer would write the same blanks itself, and sync them while clients wait.
+fn is_running_out(shared: &Shared) -> bool {
+    let is_filling = |head: &Segment| head.end > head.header.allocated / 2;
+    shared.spares.is_empty() && shared.catalog.lock().segments.back().is_some_and(is_filling)
 }
 
 /// Recycles the spares that have gone unused for too long, except for the last `keep`, while they and the segments take more
@@ -136,7 +158,7 @@ pub(super) fn expire(shared: &Shared, keep: usize, kept: u64) -> io::Result<()> 
         }
         let (path, _) = spares.remove(0);
         drop(spares);
-        with_backoff(|| shared.file_pool.put(&path))?;
+        with_backoff(|| shared.file_pool.put_with(&path, Contents::Stamped))?;
     }
     Ok(())
 }
