@@ -5,7 +5,7 @@
 //! That is done when those records are under 1/256 of the segment, or a sixteenth if none is an entry, or when the log is
 //! two segments over its limit. The limit is twice the live size.
 //! On a disk with plenty of room it is the live size plus what each session's log reaches between trims, and it falls only
-//! after a minute.
+//! after five minutes.
 //! Spares are kept while they fit within that sum. Up to 24 others are kept, for 30 s each, and then recycled. Eight more
 //! blank segments are the reserve for a
 //! full disk, and are kept across restarts. On a full disk `Restart`, `Trim`, `Retire` and `Start` may be written ahead of
