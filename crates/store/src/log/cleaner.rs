@@ -27,7 +27,7 @@ use super::extract::extract;
 use super::queue::{Carry, Payload};
 use super::record::OVERHEAD;
 use super::scrub::Scrubber;
-use super::segment::{self, Segment, SegmentNumber};
+use super::segment::{self, Pace, Segment, SegmentNumber};
 use super::{Shared, damage, reserve, room, spares};
 use crate::disk::{Aligned, wanted_room, with_backoff};
 
@@ -252,9 +252,7 @@ fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Resu
     // Entries that have been carried no longer show what a gap meant for them, so that is written down first.
     carry_facts(shared, from)?;
     if !carry_entries(shared, segment, frame_bytes, || Ok(read_whole(shared, segment)))?
-        && !carry_entries(shared, segment, frame_bytes, || {
-            damage::assess(shared, segment, segment::Pace::Full)
-        })?
+        && !carry_entries(shared, segment, frame_bytes, || damage::assess(shared, segment, Pace::Full))?
     {
         let what = format!("{} reads differently each time", segment.path.display());
         return Err(io::Error::new(ErrorKind::InvalidData, what));
@@ -279,7 +277,8 @@ fn carry_facts(shared: &Shared, from: SegmentNumber) -> io::Result<()> {
 /// Returns an empty buffer if the read fails. [`damage::assess`] then finds out what is damaged.
 fn read_whole(shared: &Shared, segment: &Segment) -> Aligned {
     let (file, mut contents) = (shared.disk.open(&segment.path), Aligned::default());
-    let read = file.and_then(|file| segment::read(&*file, 0..segment.end, &mut contents));
+    let pace = if room::is_short(shared, true) { Pace::Full } else { Pace::Unhurried };
+    let read = file.and_then(|file| segment::read_at_pace(&*file, 0..segment.end, &mut contents, pace));
     read.map(|()| contents).unwrap_or_default()
 }
 

@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::segment::{self, Segment};
-use super::{Shared, reserve, stamps};
+use super::{Shared, reserve, segment, stamps};
 use crate::disk::{Aligned, Contents, File, PIECE, with_backoff};
 
 /// A trim frees many segments at once, and the log then grows into them again. This many are kept even if the
@@ -47,7 +46,7 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
         let stamped = if contents == Contents::Stamped { size } else { 0 };
         // It may begin like a segment of some other log, so it is blanked before it is named as one of ours.
         return blank(&*file)
-            .and_then(|()| stamp(shared, &*file, stamped..size))
+            .and_then(|()| stamp(&*file, stamped..size))
             .and_then(|()| shared.disk.rename(&draft, &path))
             .inspect_err(|_| drop(shared.disk.remove(&draft)))
             .and_then(|()| shared.disk.sync_directory(&shared.directory))
@@ -55,7 +54,7 @@ pub(super) fn make(shared: &Shared) -> io::Result<()> {
     }
     let file = shared.disk.create(&path)?;
     blank(&*file)
-        .and_then(|()| stamp(shared, &*file, 0..size))
+        .and_then(|()| stamp(&*file, 0..size))
         .and_then(|()| shared.disk.sync_directory(&shared.directory))
         .inspect(|()| shared.spares.put(path.clone()))
         .inspect_err(|_| drop(shared.disk.remove(&path)))
@@ -79,7 +78,7 @@ pub(super) fn recycle(shared: &Shared, path: &Path, stamped: u64, kept: u64) -> 
             && has.is_multiple_of(file.sector() as u64)
         {
             blank(&*file)
-                .and_then(|()| stamp(shared, &*file, stamped..has))
+                .and_then(|()| stamp(&*file, stamped..has))
                 .map(|()| shared.spares.put(path.to_owned()))?;
         } else {
             return Ok(false);
@@ -125,27 +124,19 @@ fn blank(file: &dyn File) -> io::Result<()> {
 }
 
 /// Writes blanks over each piece of `range` that lacks a stamp, the header's sector aside.
-fn stamp(shared: &Shared, file: &dyn File, range: Range<u64>) -> io::Result<()> {
+fn stamp(file: &dyn File, range: Range<u64>) -> io::Result<()> {
     let (sector, mut bytes, mut has_written) = (file.sector() as u64, Aligned::default(), false);
     for start in ((range.start / sector).max(1) * sector..range.end).step_by(PIECE) {
         let piece = start..range.end.min(start + PIECE as u64);
-        let step = || {
+        with_backoff(|| {
             if has_stamps(file, piece.clone(), &mut bytes)? {
                 return Ok(());
             }
             has_written = true;
             stamps::write_blanks(file, piece)
-        };
-        if is_running_out(shared) { step() } else { with_backoff(step) }?;
+        })?;
     }
     if has_written { file.sync() } else { Ok(()) }
-}
-
-/// Whether the head is over half full, or is growing, with no spare to follow it. A rest would then save the disk nothing: the
-/// writer would write the same blanks itself, and sync them while clients wait.
-fn is_running_out(shared: &Shared) -> bool {
-    let is_filling = |head: &Segment| head.end > head.header.allocated / 2;
-    shared.spares.is_empty() && shared.catalog.lock().segments.back().is_some_and(is_filling)
 }
 
 /// Recycles the spares that have gone unused for too long, except for the last `keep`, while they and the segments take more
