@@ -117,6 +117,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The log store](log-store.md) | One write-ahead log for all of a host's sessions, in files that are written ahead, with direct I/O |
 | [One sync for each commit](one-sync.md) | A stamp in each sector tells a torn frame from a damaged one |
 | [Carrying less](carrying-less.md) | The cleaner leaves entries that are about to be trimmed. No saving has been shown yet |
+| [Stalls with no fault](stalls-with-no-fault.md) | The long ones are the shared disk's. The cleaner no longer reads pooled segments, or carries on a host that is setting |
 | [A full log disk](full-disks.md) | Eight segments are kept in reserve, and writes that free space go first |
 | [Entries that become unreadable](rotten-entries.md) | They stay as a marked gap until a later base lets the log be trimmed |
 | [The disk that a copy needs](disk-per-copy.md) | A busy host saves a base once its log has grown by half the state |
@@ -181,6 +182,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Running the 600 sessions](fleet-600.md) | One run on 216 machines served every input safely, and missed the limits on the pause, on catching up and on refusals |
 | [One cell for each machine](cell-per-machine.md) | Each machine is a cluster of one cell, and machines share only the links and their bookings |
 | [The app's half of the cost](the-apps-half.md) | NaNs are checked only where they show, small loops are unrolled, and long sums stay in registers |
+| [What a replay costs](what-a-replay-costs.md) | Four fifths of it is the app's own code. Nothing that keeps three copies saves much |
 | [Cheaper bases](cheaper-bases.md) | Used memory serves the next base, packets gather, and a base whose donor is lost is resumed |
 | [What a sync asks of the disk](requests-of-a-sync.md) | A log makes one write and a station two. The metadata is the file system's own |
 | [What bases add to the tail](bases-and-the-tail.md) | A fresh huge page can hold a core for 5 ms, so bases take small ones where that is so |

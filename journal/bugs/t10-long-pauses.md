@@ -16,7 +16,7 @@ alternating pairs of 400 s on an idle machine of 32 cores, each with six relay t
 | `2a20481` | 7.6, 6.3, 6.6 | 6.5, 3.9, 4.4 | 231, 9, 12 |
 | `93cb9a9` | 12.0, 11.9, 14.2 | 9.1, 7.6, 7.7 | 463, 279, 335 |
 
-Elsewhere the control is mostly as bad as the pause.
+Elsewhere the control is mostly as bad as the pause. The farm's longest stalls are [the shared disk's](../stalls-with-no-fault.md).
 
 ## Fix
 Only the farm has been helped, by the last change below. The first suspects were [more frequent saves and the limit on the pool of files](../disk-per-copy.md), so `hosts.protocol.log_budget_mib` and `lab.file_pool_mib` were raised to 65,536.
