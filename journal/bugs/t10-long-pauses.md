@@ -56,6 +56,8 @@ Longer runs at `3a21ace` then varied io_uring and `6323980`, since which the lab
 With io_uring one run in six kept the limit, and without it four. Of the two others, one had much time stolen, and one a stall of 53 ms that the control shows too. Twelve runs do not prove the cause,
 but they agree with the stalls above, so **io_uring is now off by default**. The lab stays as it is. None of these runs had the 60 handovers that the farm's verdict needs.
 
+Later, [staggering the changes of crew](../staggering-crews.md) took `full-station.toml` from 21.6 to 11.1 ms at p95, in one run each. It did nothing for the plane pass.
+
 ## Cost
 Hosts take about 9% more processor time for each input.
 
