@@ -327,3 +327,11 @@ By reading, a host counts only once a neighbour has answered it, and a command d
 
 It came in as expected to fail, but shows its bug only if a gap between late inputs happens to pass 2 s. In one run of CI none did in nine tries, which failed that run, although the checker's mistake is still there.
 A unit test now gives the checker that history, and is expected to fail in every run. The case keeps its demand, and is advisory until the bug is fixed. Nobody else has checked this change.
+
+## O2922's case
+
+It demanded that the one last turn come after the restored session's input, which would have meant none at the first close. It now demands exactly one, at the first close, and that `restore` says so. The control's order is unchanged, and its restore must not say so. Nobody else has checked this change.
+
+## The headset page's tests
+
+Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. They are now ordinary tests in `notices.test.js`, with the same faults. Each also takes the way on that the page offers, or checks the count that it shows. In O2806's the technician leaves the page in place of closing it, so that it can return.

@@ -37,6 +37,7 @@ impl Call {
             other => matches!(
                 other,
                 Self::HasBundle(_)
+                    | Self::CheckParts { .. }
                     | Self::GetBundle(_)
                     | Self::PutAssetPart(_)
                     | Self::HostInfo

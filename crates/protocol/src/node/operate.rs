@@ -268,6 +268,7 @@ impl Node {
             draining: self.host.draining,
             disk_failing: self.host.disk_failing || self.hung_disk(now).is_some(),
             sessions,
+            unrecorded_saves: Vec::new(),
         }
     }
 }
