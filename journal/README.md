@@ -53,6 +53,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [One account](one-account.md) | A close, a save and a restore read one list of what has left a session, and one of what it owes |
 | [One path and three answers](one-path-and-three-answers.md) | A command for many sessions runs the single one, and a lookup can answer that it does not know |
 | [True results](true-results.md) | The ledger alone says which calls and jobs are open, and no answer is believed that a running request could explain |
+| [What a move must carry](what-a-move-must-carry.md) | A successor is told what it used to guess, and the guess stays only for faults |
 | [Finding a secret](finding-a-secret.md) | One decoder finds a secret's spellings in an answer |
 
 ## Crews and placement

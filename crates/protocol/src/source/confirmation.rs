@@ -567,7 +567,14 @@ mod tests {
             history.iter().for_each(|step| ledger.then(step.clone()));
             let seal = if is_sealed { seals.seal(client, Term(1)) } else { 0 };
             let hello = Hello { acknowledged: Seq(5), term: Term(1), seal, ..Hello::default() };
-            let local = LocalClient { hello, at: ms(0), answered: false, warned: false, complaint: None };
+            let local = LocalClient {
+                hello,
+                at: ms(0),
+                answered: false,
+                warned: false,
+                complaint: None,
+                calm_since: ms(0),
+            };
             let mut confirmation = unopposed();
             confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::after(Seq(0)), seals);
             (confirmation.is_disputed(), confirmation.is_in_doubt())
