@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use statite_protocol::{ClientId, Seq, Start, Tracks};
 
+use crate::late_links::moves;
 use crate::stage::{EXPIRY, Stage};
 
 #[test]
@@ -82,21 +83,22 @@ fn the_wait_for_a_note_is_not_taken_for_a_queue() {
     assert_eq!(stage.processes[watcher].transients.len(), 101);
 }
 
-/// O2662. A frame has 120 kB, and needs 100 ms on the link.
+/// O2662. A frame has 400 kB, and needs 320 ms on the link.
 #[test]
 fn a_frame_that_is_on_its_way_at_a_planned_handover_arrives() {
     let mut stage = Stage::without_clients();
     let (camera, watcher) = (stage.join(1), stage.open_watching(2, Start::Fresh, Tracks::ALL));
     stage.settle(watcher);
     stage.processes[watcher].downlink.kbit = Some(10_000);
-    for frame in 1..=12 {
-        stage.send(camera, if frame == 1 { "frame 1".into() } else { format!("frame {frame:054}") });
-        stage.run(10 * frame as u64);
-        stage.move_to(frame % 3);
-        stage.run(1000);
+    for frame in 1..=60 {
+        stage.send(camera, if frame == 1 { "frame 1".into() } else { format!("frame {frame:0194}") });
+        stage.run(frame as u64 * 3 % 100);
+        stage.wanted_source = Some(frame / 2 % 3);
+        stage.run(1000 - frame as u64 * 3 % 100);
     }
     let numbers = Vec::from_iter(stage.processes[watcher].transients.iter().map(|it| it.number.0));
-    assert_eq!(numbers, Vec::from_iter(1..=12));
+    assert!(moves(&stage).len() >= 20, "{:?}", moves(&stage));
+    assert_eq!(numbers, Vec::from_iter(1..=60));
 }
 
 /// O2604.
