@@ -332,6 +332,10 @@ A unit test now gives the checker that history, and is expected to fail in every
 
 It demanded that the one last turn come after the restored session's input, which would have meant none at the first close. It now demands exactly one, at the first close, and that `restore` says so. The control's order is unchanged, and its restore must not say so. Nobody else has checked this change.
 
+## The simulator's tracks
+
+Its oracle numbered a client's transient outputs from 1 again after each removal, which was O2921. Once `Note::KeepTracks` is logged it now demands that they go on, so that each number has one value. Nobody else has checked this change.
+
 ## The headset page's tests
 
 Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. They are now ordinary tests in `notices.test.js`, with the same faults. Each also takes the way on that the page offers, or checks the count that it shows. In O2806's the technician leaves the page in place of closing it, so that it can return.

@@ -70,6 +70,8 @@ pub struct History {
     /// It is closing, and no turn can follow.
     pub is_final: bool,
     is_finishing: bool,
+    /// See [`Note::KeepTracks`].
+    pub keeps_tracks: bool,
 }
 
 impl History {
@@ -300,7 +302,7 @@ impl History {
                 ensure!(!again, NoDivergence, "entry {index} starts the app again");
             }
             Event::Joined { client } => match self.clients.get_mut(client) {
-                Some(streams) => streams.join_again(*client, index)?,
+                Some(streams) => streams.join_again(*client, index, self.keeps_tracks)?,
                 None => _ = self.clients.insert(*client, Streams::default()),
             },
             Event::Presence { client, change } => {
