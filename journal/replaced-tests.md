@@ -339,3 +339,7 @@ Its oracle numbered a client's transient outputs from 1 again after each removal
 ## The headset page's tests
 
 Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. They are now ordinary tests in `notices.test.js`, with the same faults. Each also takes the way on that the page offers, or checks the count that it shows. In O2806's the technician leaves the page in place of closing it, so that it can return.
+
+## The station's small directory
+
+`the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.

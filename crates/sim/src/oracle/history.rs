@@ -88,6 +88,7 @@ impl History {
                 Streams { live: LiveHistory::after_restore(), is_expected: true, ..Streams::default() };
         }
         history.calls.doubt_all();
+        history.keeps_tracks = false;
         history.end = if original.is_empty() { Position::GENESIS } else { Position::RESTORED };
         Ok(history)
     }

@@ -65,6 +65,7 @@ impl Streams {
     pub(super) fn join_again(&mut self, client: ClientId, index: Index, keeps_tracks: bool) -> Checked {
         let is_removed = matches!(self.live.told.take(), Some(Presence::Removed(_)));
         (self.is_removed, self.live.is_logged_as_away) = (false, false);
+        let restarts_tracks = std::mem::take(&mut self.live.has_lost_its_tracks) || !keeps_tracks;
         if std::mem::take(&mut self.is_expected) && !is_removed {
             return Ok(());
         }
@@ -75,7 +76,7 @@ impl Streams {
         ensure!(fits, OneValuePerNumber, "{client:?} was sent output {}, and ends at {ended:?}", self.sent);
         self.outputs.truncate(ended.last);
         self.outputs.push(index, "the number that is skipped".into());
-        if std::mem::take(&mut self.live.has_lost_its_tracks) || !keeps_tracks {
+        if restarts_tracks {
             self.live.ended.push(std::mem::take(&mut self.live.transients));
         }
         self.live.is_afresh_and_untold = false;
