@@ -17,4 +17,4 @@ The fence says which output each watcher has last had whole on each track, and t
 It needs version 7, and a few bytes in the fence for each watcher and track. A frame that was half sent is sent again whole.
 
 ## Tests
-`audit/cases/run O2662`, which makes 100 moves, and the story `a_frame_that_is_on_its_way_at_a_planned_handover_arrives`. A first story with frames of 14 kB passed without the fix, since a whole frame fitted into the stream's window.
+`audit/cases/run O2662`, which makes 100 moves, and the story `a_frame_that_is_on_its_way_at_a_planned_handover_arrives`. Earlier forms of it passed without the fix: the stream's window holds 100 ms of the link, and the story's link drops nothing, so only a longer frame is at risk there.

@@ -129,7 +129,11 @@ fn moves_neither_renew_nor_shorten_the_doubt_of_a_conflict() {
 
 #[test]
 fn a_lost_sender_renews_the_doubt_of_a_conflict() {
-    let seconds = seconds_of_conflict(|stage, minute| (minute == 1).then(|| stage.kill(0)).unwrap_or(()));
+    let seconds = seconds_of_conflict(|stage, minute| {
+        if minute == 1 {
+            stage.kill(0);
+        }
+    });
     assert!((360..=380).contains(&seconds), "{seconds}");
 }
 
