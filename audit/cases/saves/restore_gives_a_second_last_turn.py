@@ -25,7 +25,7 @@ def close_and_restore(*, tries_a_plain_close: bool) -> None:
     cluster.operate("session", "close", "job", "--wait", "90s")
     expected = ["/bearing", "/last/30", "/seal"] if tries_a_plain_close else ["/bearing", "/seal", "/last/30"]
     demand(server.paths() == expected, f"the app did not have one last turn: it called {server.paths()}")
-    demand(("had its last turn" in restore.text) == tries_a_plain_close, f"the restore was wrong about the last turn: {restore.text}")
+    demand(("had its last turn" in restore.text) == tries_a_plain_close, f"the restore misled: {restore.text}")
 
 
 @case("O2922")
