@@ -1,6 +1,6 @@
 //! Hands each message from another host to the part of this host that it is for.
 
-use super::replica::Replica;
+use super::replica::{Next, Replica};
 use super::{Node, answers};
 use crate::bookings::BookingOrigin;
 use crate::member::forward;
@@ -29,7 +29,7 @@ impl Node {
         }
         let mut replica = self.replicas.get_mut(&session);
         if let Some(replica) = &mut replica {
-            replica.note_event(now, body.is_routine());
+            replica.note_event(now, if body.is_routine() { Next::Flush } else { Next::Poll });
         }
         let ctx = &mut self.host.at(now, session);
         match body {
