@@ -97,6 +97,7 @@ impl Lease {
             })
         };
         let times = self.echoed.iter().map(|(_, it)| part(it));
-        times.fold(Time::ZERO, |latest, time| if time > latest && has_majority(&time) { time } else { latest })
+        times
+            .fold(Time::ZERO, |latest, time| if time > latest && has_majority(&time) { time } else { latest })
     }
 }

@@ -28,7 +28,8 @@ impl Redundancy {
 
         // A recovery asks only the voters' hosts. In a joint crew, one host can vote under two identities.
         let before = self.through;
-        let ahead = self.disks.iter().filter(|it| it.1 > before && crew.electors().any(|voter| voter == it.0));
+        let ahead =
+            self.disks.iter().filter(|it| it.1 > before && crew.electors().any(|voter| voter == it.0));
         for &(voter, own, _) in ahead.clone() {
             for &(_, theirs, _) in ahead.clone().filter(|(other, ..)| other.host() != voter.host()) {
                 self.through = self.through.max(own.min(theirs));

@@ -17,7 +17,9 @@ pub(in crate::node) enum Next {
     /// Sending what stations have now noted.
     Release,
     /// Running the inputs that have arrived, and a poll by this time for their streams' timers.
-    Run { poll_by: Time },
+    Run {
+        poll_by: Time,
+    },
     Poll,
 }
 
