@@ -10,12 +10,12 @@ use crate::wire::{Holding, PeerBody, PeerMessage, ToStation};
 use crate::{Action, HostId, Time};
 
 impl PeerBody {
-    /// Whether it only moves entries along.
+    /// Whether it only moves entries along, or keeps a lease.
     fn is_routine(&self) -> bool {
         match self {
-            Self::Member { message: MemberMessage::Raft(message), .. } => message.moves_entries(),
+            Self::Member { message: MemberMessage::Raft(message), .. } => message.is_routine(),
             Self::Member { message, .. } => matches!(message, MemberMessage::Relay(_)),
-            Self::Forwarded(forwarded) => forwarded.append.moves_entries(),
+            Self::Forwarded(forwarded) => forwarded.append.is_routine(),
             _ => false,
         }
     }

@@ -2,6 +2,7 @@
 //! clients.
 
 mod calls;
+mod quiet;
 
 use bytes::Bytes;
 
