@@ -10,7 +10,7 @@ impl Harness {
     /// Two outputs have been sent, and none is known to have arrived.
     fn with_outputs_on_their_way() -> Self {
         let mut this = Self::connected();
-        (0..2).for_each(|_| this.ledger.then(Step::Output(CLIENT, "out".into())));
+        (0..2).for_each(|_| this.ledger.output(Some(CLIENT), b"out"));
         assert_eq!(this.quiet_until(), None);
         assert_eq!(this.serve()[0].outputs.len(), 2);
         this
