@@ -1,0 +1,82 @@
+# A cheaper live thread
+
+At full size the live threads took 140 of hosts' 328 cores, and one was full where the busiest site was refused.
+**A thread that was late fell back to QUIC, which made it later. That is mended. The rest of its work is as flat as before, and the target of 55 µs an input is still missed.**
+
+## Method
+
+Three loads ran at one site with two sources: *small* (2 sessions of 4,000 inputs a second and 23 of 200, as in `half-pass.toml`), *large* (18 or 38 of 4,000, with no compute), and `half-pass.toml` itself on 12 cores, where it is starved.
+`perf` sampled the live threads with unwound stacks and inlined frames. The machine was shared with compilers, so builds were compared by running both at once on the same cores, or by changing a switch every second within one run.
+
+## Where the time goes
+
+In % of a live thread, before the changes. A source here also follows the other source's sessions.
+
+| | Small: source | Small: prompt follower | Large: source | Large: gathering follower | Large, 38 sessions: source, late |
+|---|---|---|---|---|---|
+| Polls and routine steps | 27 | 13 | 30 | 26 | 31 |
+| Of that, applying outcomes to the ledger | 1.5 | 2.4 | 3.3 | 12 | 6 |
+| Decoding and handling messages | 10 | 11 | 10 | 17 | 15 |
+| Receiving packets | 7 | 10 | 9 | 8 | **16** |
+| Sending packets | 9 | 9 | 9 | 5 | **14** |
+| Syncs | 6 | 27 | Under 1 | 8 | Under 1 |
+| Turns | 17 | | 15 | | 2 |
+| Sleeping and waking | 5 | 5 | 4 | 11 | Under 1 |
+
+The last column already had the short way for inputs. No function of ours had over 1.5% in any column.
+A source of the small load woke 3,000 to 5,400 times a second, and was 50 to 58% busy whatever was done to it: what it saves, it spends on more rounds and on its own syncs. **So its share says little, and a saving shows only once cores are short.**
+
+`wire::encode` measures a value and then writes it. Version 7 makes a third pass only if a new field is set, which holds for a station's answers and for nothing that a host sends for each input.
+
+## What was changed
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| **Own packets stay while a busy connection's peer is late.** Any report that was 6 ms late used to send the connection to QUIC for 200 ms or more | OWNGAIN | A path that drops everything is left to QUIC up to 80 ms later |
+| **Inputs only run a batch.** They poll their session only if something is due to their client. Heartbeats poll nothing, and noted messages are looked for only after a station has spoken | STEADYGAIN | An idle follower acts on a heartbeat's commit at its next tick |
+| A busy thread looks at the configuration and the bundles every 2 ms, not in every round | They were 2% of a source's profile, and are now under 0.4 | A change takes up to 3 ms longer to act on |
+| **Code in huge pages** | With cores short, live threads cost 9, 10, 10 and 5% less in four pairs, and stations 6 to 11%. With cores to spare, 2% | 40 MiB of shared code count as resident, where a busy host had 36 with its libraries, and an idle one 8 |
+| Vectors for leases and disks, no `memcmp` for sessions' ids, one buffer for a message's outputs, and one pass to encode a datagram | About 4% of the profile together. Not timed | |
+
+QUIC's controller here ignores delay, so falling back for delay never slowed a sender. It only sent a round trip's messages twice, by the dearer way. A loss still shows as a gap, and a last packet is repaired as soon as before.
+
+Huge pages had been [tried](whole-ticks.md#tried-and-not-kept) with cores to spare, and gained 1%. They were tried again because of this, for a chain of 1,500 loads:
+
+| ns a load | In 1,500 small pages | The same lines, in huge pages | In 24 small pages |
+|---|---|---|---|
+| Without sleeping | 11 | 8 | 6 |
+| After a sleep of 300 µs | 63 | 18 | 18 |
+
+The measured gain is from a private copy of the code. What was kept maps the file itself in the same way, which needs a kernel and a file system that can. Huge pages for the heap as well gained nothing more.
+
+## Tried, and not kept
+
+Each variant had eight seconds of one run, whose seconds differed by about 4%. The figures are the live threads' cores, and the median latency in ms.
+
+| | Small | `half-pass.toml` on 12 cores |
+|---|---|---|
+| As it is | 1.13, 17.2 | 4.03, 18.2 |
+| Followers that nobody waits for get their entries every 20 ms, not 5 | 1.09, 17.6 | 4.05, 19.6 |
+| Only the nearest voter gets them at once | 1.17, 17.2 | 3.88, 18.1 |
+| At least 600 µs between rounds | 1.01, 17.1 | 3.69, 20.3 |
+| At least 1 ms between rounds | 0.97, 17.6 | 3.71, 17.2 |
+| Two ticks together, always | 1.08, 17.4 | |
+
+CADENCE
+
+## What stands in the way
+
+One round in each millisecond is the fewest that a tick allows, and saves only 8 to 15%. The rest is paid for each entry, in some hundred functions that each run once with cold caches.
+Compiling with a profile would pack those, but the profile would have to be kept with the source, and `cargo install` would not use it. Otherwise a small session needs fewer entries than inputs, which costs latency.
+
+## Wrong guesses
+
+- **That the third voter and learners were dear.** A gathering follower is a fifteenth of the live threads' time, and most of that is for each entry, not each message.
+- **That the timers of small sessions mattered.** Reviews are 1.5% of a source.
+
+## Left alone
+
+- A commit still polls its session in full. A short way would save about 3%, and need its own rules for closes and records.
+- A source that stalls leaves its followers' last acknowledgements unreported, so that direction still falls back to QUIC.
+- Each input is copied out of its message, which is 4% of a full source. Sharing the message's buffer would let a small input keep a large message alive.
+- The log's writer decodes each batch again for its catalog, which is 3% of a prompt follower.
