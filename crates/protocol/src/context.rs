@@ -298,11 +298,6 @@ impl Context<'_> {
         time <= self.now
     }
 
-    /// What has been asked for since this was last called.
-    pub fn take_wake(&mut self) -> Time {
-        std::mem::replace(&mut self.wake, Time::NEVER)
-    }
-
     pub fn wake_at(&mut self, time: Time) {
         self.wake = self.wake.min(time);
     }

@@ -18,13 +18,10 @@ impl Position {
 }
 
 impl RaftMessage {
-    /// Whether it carries entries, accepts some, or only shows that its sender is alive.
-    pub(crate) fn is_routine(&self) -> bool {
-        let is = |kind| self.kind == kind as u8;
-        (is(MessageType::MsgAppendResponse) && self.rejected.is_none())
-            || (self.is_append() && !self.entries.is_empty())
-            || is(MessageType::MsgHeartbeat)
-            || is(MessageType::MsgHeartbeatResponse)
+    /// Whether it carries entries, or accepts some.
+    pub(crate) fn moves_entries(&self) -> bool {
+        let accepts = self.kind == MessageType::MsgAppendResponse as u8 && self.rejected.is_none();
+        accepts || (self.is_append() && !self.entries.is_empty())
     }
 
     pub(crate) fn is_append(&self) -> bool {

@@ -18,6 +18,7 @@ impl Node {
         }
         let ctx = &mut self.host.at(now, session);
         if let Some(replica) = self.replicas.get_mut(&session) {
+            replica.note_event(now, matches!(message, ClientMessage::Released(_)));
             return replica.on_client(ctx, client, message);
         }
         // A hello never creates a session. A host that knows nothing of the session does not answer.

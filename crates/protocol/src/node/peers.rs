@@ -1,6 +1,6 @@
 //! Hands each message from another host to the part of this host that it is for.
 
-use super::replica::{Next, Replica};
+use super::replica::Replica;
 use super::{Node, answers};
 use crate::bookings::BookingOrigin;
 use crate::member::forward;
@@ -10,12 +10,12 @@ use crate::wire::{Holding, PeerBody, PeerMessage, ToStation};
 use crate::{Action, HostId, Time};
 
 impl PeerBody {
-    /// Whether it only moves entries along, or keeps a lease.
+    /// Whether it only moves entries along.
     fn is_routine(&self) -> bool {
         match self {
-            Self::Member { message: MemberMessage::Raft(message), .. } => message.is_routine(),
+            Self::Member { message: MemberMessage::Raft(message), .. } => message.moves_entries(),
             Self::Member { message, .. } => matches!(message, MemberMessage::Relay(_)),
-            Self::Forwarded(forwarded) => forwarded.append.is_routine(),
+            Self::Forwarded(forwarded) => forwarded.append.moves_entries(),
             _ => false,
         }
     }
@@ -29,7 +29,7 @@ impl Node {
         }
         let mut replica = self.replicas.get_mut(&session);
         if let Some(replica) = &mut replica {
-            replica.note_event(now, if body.is_routine() { Next::Flush } else { Next::Poll });
+            replica.note_event(now, body.is_routine());
         }
         let ctx = &mut self.host.at(now, session);
         match body {

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Node;
-use super::replica::Next;
 use crate::wire::{FromStation, HostRequest, PeerBody, StationReport, ToStation};
 use crate::{Action, End, HostId, SessionId, SiteName, StationId, StationList, Time};
 
@@ -90,7 +89,7 @@ impl Node {
             if let Some(source) = &mut replica.source {
                 let is_routine = source.is_routine_answer(&replica.member, from, &report);
                 source.on_record(&self.host.at(now, session), from, report, relay);
-                replica.note_event(now, if is_routine { Next::Release } else { Next::Poll });
+                replica.note_event(now, is_routine);
             } else {
                 replica.handover.early_answers.insert(from, (now, report, relay));
             }

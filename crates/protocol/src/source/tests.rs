@@ -2,7 +2,6 @@
 //! clients.
 
 mod calls;
-mod quiet;
 
 use bytes::Bytes;
 

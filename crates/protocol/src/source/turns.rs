@@ -83,7 +83,7 @@ impl Source {
         }
     }
 
-    /// Whether it is serving, and holds no input back.
+    /// Whether it is serving, and has nothing that waits for its copy or its log.
     pub fn is_steady(&self) -> bool {
         !self.needs_review && self.pipeline.as_ref().is_some_and(Pipeline::is_steady)
     }
@@ -92,14 +92,9 @@ impl Source {
         now.since(self.since) > SETTLED_AFTER && !self.placement.is_fence_near(now)
     }
 
-    /// When a steady source next runs a batch, if no event comes. `None` if some are waiting.
+    /// When a steady source next runs a batch, if no event comes.
     pub fn next_batch(&self, member: &Member) -> Option<Time> {
-        self.pipeline.as_ref()?.next_batch(member.copy()?.released())
-    }
-
-    /// Until when a steady source has nothing to send this client, unless more is committed.
-    pub fn quiet_until(&self, member: &Member, client: ClientId) -> Option<Time> {
-        self.pipeline.as_ref()?.connections.quiet_until(&member.copy()?.released().clients, client)
+        Some(self.pipeline.as_ref()?.next_batch(member.copy()?.released()))
     }
 
     /// Logs the turns that the copy has run.

@@ -232,11 +232,6 @@ impl Outbound {
         self.through.next() + self.flights.len() as u64
     }
 
-    /// Whether, with no item beyond `last`, [`next_run`](Self::next_run) has none before its [deadline](Self::deadline).
-    pub fn has_sent_all_through(&self, last: Seq) -> bool {
-        self.next_unsent() > last && self.lost.is_empty() && !self.path.awaits_probe()
-    }
-
     pub fn has_room(&self) -> bool {
         let is_draining = self.path.awaits_probe() && !self.flights.is_empty();
         self.restraint() == Restraint::None && (self.flights.len() as u64) < WINDOW_ITEMS && !is_draining

@@ -131,8 +131,8 @@ fn may_go_ahead(shown: &Shown) -> bool {
 }
 
 impl Source {
-    /// Call it only with a word of this term. Returns whether any message that is noted was waiting for its word.
-    pub fn on_released(&mut self, client: ClientId, word: Released) -> bool {
+    /// Call it only with a word of this term.
+    pub fn on_released(&mut self, client: ClientId, word: Released) {
         let (unnoted, sent_ahead) = self.unnoted.messages_and_sent_ahead();
         sent_ahead.clients.insert(client, Word::Comes);
         for message in sent_ahead.noted.iter_mut().map(|(_, it)| it).chain(unnoted) {
@@ -142,11 +142,9 @@ impl Source {
                 message.at_station = AtStation::Released { sent };
                 let wait = message.since..sent + word.held_for.min(Duration::from_secs(1));
                 let connections = self.pipeline.iter_mut().map(|it| &mut it.connections);
-                connections.for_each(|it| it.on_held(client, &message.shown, wait.clone()));
-                break;
+                return connections.for_each(|it| it.on_held(client, &message.shown, wait.clone()));
             }
         }
-        !sent_ahead.noted.is_empty()
     }
 }
 
