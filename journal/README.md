@@ -183,6 +183,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [One cell for each machine](cell-per-machine.md) | Each machine is a cluster of one cell, and machines share only the links and their bookings |
 | [The app's half of the cost](the-apps-half.md) | NaNs are checked only where they show, small loops are unrolled, and long sums stay in registers |
 | [What a replay costs](what-a-replay-costs.md) | Four fifths of it is the app's own code. Nothing that keeps three copies saves much |
+| [A cheaper live thread](a-cheaper-live-thread.md) | A late thread keeps to our own packets, and code is mapped in huge pages. The rest is paid for each entry |
 | [Cheaper bases](cheaper-bases.md) | Used memory serves the next base, packets gather, and a base whose donor is lost is resumed |
 | [What a sync asks of the disk](requests-of-a-sync.md) | A log makes one write and a station two. The metadata is the file system's own |
 | [What bases add to the tail](bases-and-the-tail.md) | A fresh huge page can hold a core for 5 ms, so bases take small ones where that is so |

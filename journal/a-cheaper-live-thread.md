@@ -1,7 +1,7 @@
 # A cheaper live thread
 
 At full size the live threads took 140 of hosts' 328 cores, and one was full where the busiest site was refused.
-**A thread that was late fell back to QUIC, which made it later. That is mended. The rest of its work is as flat as before, and the target of 55 µs an input is still missed.**
+**A thread that was late fell back to QUIC, which made it later. That is half mended. The rest of its work is as flat as before, and the target of 55 µs an input is still missed.**
 
 ## Method
 
@@ -23,7 +23,7 @@ In % of a live thread, before the changes. A source here also follows the other 
 | Turns | 17 | | 15 | | 2 |
 | Sleeping and waking | 5 | 5 | 4 | 11 | Under 1 |
 
-The last column already had the short way for inputs. No function of ours had over 1.5% in any column.
+The last column had [the short way for inputs](#a-short-way-for-inputs). No function of ours had over 1.5% in any column.
 A source of the small load woke 3,000 to 5,400 times a second, and was 50 to 58% busy whatever was done to it: what it saves, it spends on more rounds and on its own syncs. **So its share says little, and a saving shows only once cores are short.**
 
 `wire::encode` measures a value and then writes it. Version 7 makes a third pass only if a new field is set, which holds for a station's answers and for nothing that a host sends for each input.
@@ -32,8 +32,7 @@ A source of the small load woke 3,000 to 5,400 times a second, and was 50 to 58%
 
 | Change | Gain by itself | Cost |
 |---|---|---|
-| **Own packets stay while a busy connection's peer is late.** Any report that was 6 ms late used to send the connection to QUIC for 200 ms or more | OWNGAIN | A path that drops everything is left to QUIC up to 80 ms later |
-| **Inputs only run a batch.** They poll their session only if something is due to their client. Heartbeats poll nothing, and noted messages are looked for only after a station has spoken | STEADYGAIN | An idle follower acts on a heartbeat's commit at its next tick |
+| **Own packets stay while a busy connection's peer is late.** Any report that was 6 ms late used to send the connection to QUIC for 200 ms or more | Starved, sending by QUIC fell from 11% of a source's live thread to 5, and all work on packets from 24 to 20. Stations cost 19 µs an input, not 26. One run each | A path that drops everything is left to QUIC up to 80 ms later |
 | A busy thread looks at the configuration and the bundles every 2 ms, not in every round | They were 2% of a source's profile, and are now under 0.4 | A change takes up to 3 ms longer to act on |
 | **Code in huge pages** | With cores short, live threads cost 9, 10, 10 and 5% less in four pairs, and stations 6 to 11%. With cores to spare, 2% | 40 MiB of shared code count as resident, where a busy host had 36 with its libraries, and an idle one 8 |
 | Vectors for leases and disks, no `memcmp` for sessions' ids, one buffer for a message's outputs, and one pass to encode a datagram | About 4% of the profile together. Not timed | |
@@ -62,7 +61,12 @@ Each variant had eight seconds of one run, whose seconds differed by about 4%. T
 | At least 1 ms between rounds | 0.97, 17.6 | 3.71, 17.2 |
 | Two ticks together, always | 1.08, 17.4 | |
 
-CADENCE
+## A short way for inputs
+
+Inputs can run their batch without a poll, unless something is due to their client. Heartbeats need no poll either, and noted messages need looking for only after a station has spoken.
+Without the heartbeats' part, and together with the rarer look at the configuration, that took the small load from 1.20 cores to 1.13, which is little more than the noise. All stories passed.
+
+It was taken back. Fewer polls change every seed's course, and seed 274 of those without incidents then had a refusal. Other changes of timing have led that seed to one too: three copies from one donor cannot outvote a fourth that has diverged.
 
 ## What stands in the way
 
@@ -76,7 +80,7 @@ Compiling with a profile would pack those, but the profile would have to be kept
 
 ## Left alone
 
-- A commit still polls its session in full. A short way would save about 3%, and need its own rules for closes and records.
+- A short way for commits would save about 3%, and need its own rules for closes and records.
 - A source that stalls leaves its followers' last acknowledgements unreported, so that direction still falls back to QUIC.
 - Each input is copied out of its message, which is 4% of a full source. Sharing the message's buffer would let a small input keep a large message alive.
 - The log's writer decodes each batch again for its catalog, which is 3% of a prompt follower.
