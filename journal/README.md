@@ -176,6 +176,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The reference app](reference-app.md) | Every turn's output carries its host calls' results, so divergence is checked from outside |
 | [Faults on real processes](lab.md) | The production host is held still at a phase while the lab strikes |
 | [Link emulation](link-emulation.md) | A relay on loopback, which needs no root and which hosts cannot bypass |
+| [A fleet's relay](a-fleets-relay.md) | It works on a beat and goes first, and the plan counts stations. On one machine it still polls |
 | [The lab's own cost](lab-cost.md) | Its threads are counted by client batches: four for the farm in place of ten |
 | [One run on many machines](fleet.md) | The first machine aims each fault, and every machine carries out its part |
 | [The labs of a fleet](labs.md) | They share one secret, authenticate all that they exchange, and can rejoin a run |

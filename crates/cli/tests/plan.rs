@@ -75,6 +75,10 @@ fn it_counts_stations_and_the_ground_grows_to_hold_them() {
     let cores = sizing(line)["run"]["station_cores"].as_f64().unwrap();
     assert!((0.75..=1.25).contains(&(cores / 15.0)), "{cores}");
 
+    // And 3.7 in this one, mostly for headsets.
+    let cores = sizing("scenarios/full-station.toml")["run"]["station_cores"].as_f64().unwrap();
+    assert!((0.75..=1.25).contains(&(cores / 3.7)), "{cores}");
+
     let ground = |per_site| {
         let line = format!("scenarios/fleet-24.toml --set stations.per_site={per_site} --machine cores=4");
         sizing(&line)["run"]["ground_machines"].as_u64().unwrap()

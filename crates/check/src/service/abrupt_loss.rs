@@ -66,7 +66,7 @@ impl AbruptLoss {
     pub fn served(&mut self, at: SkyTime, client: ClientId, due: SkyTime, oldest: Option<SkyTime>) {
         let owed_since = oldest.map_or(due, |oldest| oldest.min(due));
         self.answer(at, Some((due, owed_since)), |pending| pending.behind || due >= pending.hit.began);
-        // A refused client takes no input. So if a later one is served, it has reopened or has been started again.
+        // A client that is started again reports no reopening, so an input from after the refusal ends it too.
         if self.not_reopened.get(&client).is_none_or(|&since| due > since) {
             self.not_reopened.remove(&client);
             self.refused = false;

@@ -45,6 +45,8 @@ pub(super) const GROUND_SYSTEM_TIME: f64 = 0.5;
 const STATION_CORES: f64 = 0.5;
 /// A station takes half of [`STATION_CORES`] when its site's clients together send this many batches a second.
 const STATION_HALF_BUSY_BATCHES: f64 = 6.0 * 1000.0;
+/// The microseconds that a station spends on an input from a WebSocket, besides.
+const HEADSET_US: f64 = 11.0;
 
 pub(super) fn log_bytes_per_second(load: &Load) -> f64 {
     load.bytes_per_second() + load.input_rate() * LOG_BYTES_PER_INPUT
@@ -90,4 +92,8 @@ pub(super) fn ground_cores(load: &Load) -> f64 {
 /// The cores that one station needs. Each notes all of its site's sessions, wherever their clients are.
 pub(super) fn station_cores(site_batches: f64) -> f64 {
     STATION_CORES * site_batches / (site_batches + STATION_HALF_BUSY_BATCHES)
+}
+
+pub(super) fn headset_cores(load: &Load) -> f64 {
+    load.input_rate() * HEADSET_US / 1e6
 }

@@ -10,7 +10,7 @@ use crate::cluster::StationPlace;
 use crate::cores;
 use crate::error::Error;
 use crate::fleet::{Layout, LoadForecast};
-use crate::scenario::{Scenario, SessionPlan};
+use crate::scenario::{ClientPath, Scenario, SessionPlan};
 
 pub(super) const MOST_MACHINES: usize = 1000;
 /// With fewer machines for hosts, losing one could take two members of a crew.
@@ -180,6 +180,13 @@ impl Sizer<'_> {
                 sessions.filter(|&(plan, &home)| plan.site == place.site && cell.is_none_or(|it| it == home));
             let batches = noted.map(|(plan, _)| costs::batch_rate(self.scenario, &plan.load)).sum();
             *cores.entry(place.machine).or_default() += costs::station_cores(batches);
+        }
+        for (number, (plan, &home)) in (0..).zip(self.plans.iter().zip(homes)) {
+            if self.scenario.stations.path_of(number) == ClientPath::WebSocket
+                && cell.is_none_or(|it| it == home)
+            {
+                *cores.entry(home).or_default() += costs::headset_cores(&plan.load);
+            }
         }
         cores
     }
