@@ -34,7 +34,7 @@ A source of the small load woke 3,000 to 5,400 times a second, and was 50 to 58%
 |---|---|---|
 | **Own packets stay while a busy connection's peer is late.** Any report that was 6 ms late used to send the connection to QUIC for 200 ms or more | Starved, sending by QUIC fell from 11% of a source's live thread to 5, and all work on packets from 24 to 20. Stations cost 19 µs an input, not 26. One run each | A path that drops everything is left to QUIC up to 80 ms later |
 | A busy thread looks at the configuration and the bundles every 2 ms, not in every round | They were 2% of a source's profile, and are now under 0.4 | A change takes up to 3 ms longer to act on |
-| **Code in huge pages** | With cores short, live threads cost 9, 10, 10 and 5% less in four pairs, and stations 6 to 11%. With cores to spare, 2% | 40 MiB of shared code count as resident, where a busy host had 36 with its libraries, and an idle one 8 |
+| **Code in huge pages** | With cores short, live threads cost 9, 10, 10 and 5% less in four pairs, and stations 6 to 11%. With cores to spare, 2% or less | 40 MiB of shared code count as resident, where a busy host had 36 with its libraries, and an idle one 8 |
 | Vectors for leases and disks, no `memcmp` for sessions' ids, one buffer for a message's outputs, and one pass to encode a datagram | About 4% of the profile together. Not timed | |
 
 QUIC's controller here ignores delay, so falling back for delay never slowed a sender. It only sent a round trip's messages twice, by the dearer way. A loss still shows as a gap, and a last packet is repaired as soon as before.
@@ -50,27 +50,32 @@ The measured gain is from a private copy of the code. What was kept maps the fil
 
 ## Tried, and not kept
 
-Each variant had eight seconds of one run, whose seconds differed by about 4%. The figures are the live threads' cores, and the median latency in ms.
+Each variant had about eight seconds of one run, whose seconds differed by about 4%. The figures are the live threads' cores, and the median latency in ms. The last two columns are from a quiet machine of 32 cores, before any plane had set.
 
-| | Small | `half-pass.toml` on 12 cores |
-|---|---|---|
-| As it is | 1.13, 17.2 | 4.03, 18.2 |
-| Followers that nobody waits for get their entries every 20 ms, not 5 | 1.09, 17.6 | 4.05, 19.6 |
-| Only the nearest voter gets them at once | 1.17, 17.2 | 3.88, 18.1 |
-| At least 600 µs between rounds | 1.01, 17.1 | 3.69, 20.3 |
-| At least 1 ms between rounds | 0.97, 17.6 | 3.71, 17.2 |
-| Two ticks together, always | 1.08, 17.4 | |
+| | Small | `half-pass.toml` on 12 cores | `plane-pass.toml` | `farm.toml` |
+|---|---|---|---|---|
+| As it is, with the short way for inputs | 1.13, 17.2 | 4.03, 18.2 | 7.62, 21.1 | 2.92, 16.8 |
+| Without that, and with the configuration in every round | 1.20, 17.5 | | 7.80, 21.4 | 2.94, 16.8 |
+| Followers that nobody waits for get their entries every 20 ms, not 5 | 1.09, 17.6 | 4.05, 19.6 | 7.28, 21.3 | 3.01, 16.8 |
+| Only the nearest voter gets them at once | 1.17, 17.2 | 3.88, 18.1 | 7.46, 21.0 | 3.03, 16.8 |
+| At least 600 µs between rounds | 1.01, 17.1 | 3.69, 20.3 | 6.78, 21.0 | |
+| At least 1 ms between rounds | 0.97, 17.6 | 3.71, 17.2 | 7.15, 20.6 | |
+| Two ticks together, always | 1.08, 17.4 | | | 3.08, 16.8 |
+| Two ticks together, never | | | | 3.38, 16.8 |
+| A source never syncs on its live thread | | | | 2.88, 16.8 |
+
+Never taking two ticks together cost 16% more and left the median as it was, where [it had gained 0.7 ms](stages-of-an-input.md#each-change-by-itself) before. That was not traced.
 
 ## A short way for inputs
 
 Inputs can run their batch without a poll, unless something is due to their client. Heartbeats need no poll either, and noted messages need looking for only after a station has spoken.
-Without the heartbeats' part, and together with the rarer look at the configuration, that took the small load from 1.20 cores to 1.13, which is little more than the noise. All stories passed.
+The table's first two rows lack the heartbeats' part, and differ by 1 to 6%, which is little more than the noise.
 
 It was taken back. Fewer polls change every seed's course, and seed 274 of those without incidents then had a refusal. Other changes of timing have led that seed to one too: three copies from one donor cannot outvote a fourth that has diverged.
 
 ## What stands in the way
 
-One round in each millisecond is the fewest that a tick allows, and saves only 8 to 15%. The rest is paid for each entry, in some hundred functions that each run once with cold caches.
+One round in each millisecond is the fewest that a tick allows, and saves only 6 to 15%. The rest is paid for each entry, in some hundred functions that each run once with cold caches.
 Compiling with a profile would pack those, but the profile would have to be kept with the source, and `cargo install` would not use it. Otherwise a small session needs fewer entries than inputs, which costs latency.
 
 ## Wrong guesses
