@@ -391,6 +391,18 @@ impl Recovery {
         if is_rival { &self.own.0 } else { &self.crew }
     }
 
+    /// The proofs on any voter's disk that no confirmation, and no accepted loss, has dealt with since.
+    fn hosts_ahead(&self) -> BTreeSet<HostId> {
+        let stored = self.answers.values().filter_map(|(holding, _)| match holding {
+            Holding::Recovered { stored, .. } => Some(&stored.0),
+            _ => None,
+        });
+        let Crew { confirmed, loss_accepted, .. } = self.crew;
+        let crews = stored.chain([&self.own.0, &self.crew]);
+        let current = crews.filter(|it| it.confirmed == confirmed && it.loss_accepted >= loss_accepted);
+        current.flat_map(|it| &it.hosts_ahead).copied().collect()
+    }
+
     fn decide_recovery(&self, ctx: &mut Context, own: HeldLog) -> Option<Finding> {
         let me = ctx.host.id;
         self.crew.electors().find(|member| member.host() == me)?;
@@ -453,6 +465,7 @@ impl Recovery {
             outgoing: rename(&self.crew.outgoing),
             learners: Vec::new(),
             reformed: term,
+            hosts_ahead: self.hosts_ahead(),
             stopped_at: self.stopped_at,
             version,
             short_of_a_disk: if is_short && version >= ProtocolVersion::SEVEN { term } else { Term(0) },
