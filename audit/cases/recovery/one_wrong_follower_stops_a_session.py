@@ -7,7 +7,7 @@ The source and the other follower are right, and agree. One fault must not stop 
 import os
 
 from dead_hosts_objection_stands import flip_a_bit, trim_all_so_far, with_failing_memory
-from harness import apps, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import apps, case, demand, need, say, wait, wait_for
 
 # It ignores long inputs, and counts the others just after the mark of files/flipped_memory.c.
 APP = f"""(module {apps.IMPORTS} (memory 37)
@@ -63,7 +63,6 @@ def demand_service(cluster, session, client, faulty):
 
 
 @case("T1635", seconds=25, cores=1)
-@expected_to_fail("one follower's flipped bit has stopped the session")
 def in_the_follower_that_seeded_nobody():
     demand_service(*flip_before_a_base(is_in_the_donor=False))
 

@@ -315,9 +315,8 @@ fn nothing_is_served_while_the_right_member_replays_a_long_log() {
     assert!(!was_served, "the wrong copy served during the second replay");
 }
 
-/// Known issue T1635: until its second replay ends, this follower looks like the only one that is right.
+/// T1635. This follower has passed a check since host 2 seeded the source, so it cannot be the only one that is right.
 #[test]
-#[should_panic(expected = "one wrong follower got a client refused")]
 fn no_client_is_refused_while_a_wrong_follower_replays_a_long_log() {
     let (mut stage, client) = at_rest();
     move_to_a_host_that_2_seeds(&mut stage);
