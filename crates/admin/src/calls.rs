@@ -120,6 +120,8 @@ pub enum Call {
     },
     /// As `PutConfiguration`, and the host is then no longer [in doubt](HostInfo::is_in_doubt). Since version 7.
     EndDoubt(Vec<Signed>),
+    /// Since version 7.
+    Names(super::NamesCall),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,6 +153,9 @@ pub enum Reply {
     /// The host takes the bundle once it has the parts of large assets that have these hashes.
     LacksParts(Vec<[u8; 32]>),
     IsPrepared(bool),
+    Names(Vec<(SessionId, statite_protocol::Facts)>),
+    /// How many the host now keeps.
+    NameCount(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ impl Operator {
             spec.ancestors = ancestors.to_vec();
             operator.upload_base(spec, write_base)
         })?;
-        self.found(spec, Call::FoundFromBase)
+        self.found(spec, Call::FoundFromBase).inspect(|spec| self.await_every_founders_disk(spec))
     }
 
     fn upload_base(

@@ -39,6 +39,7 @@ impl Call {
                 Self::HasBundle(_)
                     | Self::GetBundle(_)
                     | Self::PutAssetPart(_)
+                    | Self::Names(_)
                     | Self::HostInfo
                     | Self::GetConfiguration
                     | Self::ConnectedStations

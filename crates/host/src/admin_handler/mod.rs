@@ -2,6 +2,7 @@
 //! which sends its reply back as `Mail`.
 
 mod download;
+mod names;
 pub(crate) mod stations;
 mod upload;
 
@@ -18,6 +19,7 @@ use statite_store::{Bases, Bundles, Log};
 use statite_sys::Worker;
 
 use self::download::Downloads;
+use self::names::KeptNames;
 use self::upload::Uploads;
 use crate::bundles::Preparer;
 use crate::configuration::Configurator;
@@ -43,6 +45,7 @@ struct AdminWorker {
     bundles: Bundles,
     preparer: Arc<Preparer>,
     uploads: Uploads,
+    names: KeptNames,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
 }
@@ -58,7 +61,7 @@ impl AdminHandler {
         mailbox: Mailbox,
     ) -> Self {
         let uploads = Uploads::new(bases.clone());
-        let downloads = Downloads::new(bases);
+        let (downloads, names) = (Downloads::new(bases), KeptNames::read(configurator.log_directory()));
         let admin_worker = Arc::new(AdminWorker {
             configurator,
             log,
@@ -66,6 +69,7 @@ impl AdminHandler {
             bundles,
             preparer,
             uploads,
+            names,
             telemetry,
             mailbox,
         });
@@ -214,6 +218,7 @@ impl AdminWorker {
                 self.configurator.record_confirmation(layout, &offer).map_err(|error| error.to_string())?;
                 Reply::Done
             }
+            Call::Names(call) => self.names.serve(call),
             Call::EndDoubt(offer) => {
                 self.configurator.end_doubt(&offer).map_err(|error| error.to_string())?;
                 Reply::Done

@@ -48,9 +48,9 @@ impl Node {
         let (others, ctx) = (crew.hosts(), &mut self.host.at(now, session));
         replica.member.consensus.record_host_ahead(ctx, by);
         replica.is_contradicted = true;
-        // No other member may have heard of it, and the rest would replace this one and serve on.
+        // Only the source may have heard of it.
         let me = ctx.host.id;
-        for host in others.into_iter().filter(|&host| host != me) {
+        for host in others.into_iter().filter(|&host| host != me && replica.source.is_some()) {
             ctx.send(host, PeerBody::Contradiction { by, evidence: Box::new(evidence.clone()) });
         }
         // If both crews are serving, the one that was heard first is no likelier to be the real one.

@@ -157,6 +157,7 @@ fn a_recovered_log_gives_way_to_a_forced_close_only_by_a_crew_from_beyond_its_en
             site: None,
             is_settled: true,
             is_proven: true,
+            deleted_log: None,
         };
         alone.node.superseded_by(&Evidence { ended: Some(ended), ..later }, spec().id()).is_some()
     };
