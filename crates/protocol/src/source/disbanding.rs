@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Handover, Source};
 use crate::context::Context;
 use crate::member::Member;
-use crate::wire::{MemberMessage, PeerBody, Tombstone};
+use crate::wire::{MemberMessage, Tombstone};
 use crate::{Closure, Ending, MemberId, Notice, Time};
 
 /// A closed session stays this long after any client last collected outputs, so that others can return for theirs. They
@@ -13,9 +13,6 @@ use crate::{Closure, Ending, MemberId, Notice, Time};
 const LINGER: Duration = Duration::from_millis(10_750);
 /// A longer gap in service starts that time again. A planned move takes less.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
-
-/// How many hosts outside the crew are given a copy of its tombstone.
-const KEEPERS: usize = 3;
 
 /// The time in which clients could have returned to a closed session, and none has.
 #[derive(Clone, Copy)]
@@ -63,15 +60,6 @@ impl Source {
             lingering.lasted = Duration::ZERO;
         }
         (!self.lingers || lingering.lasted >= LINGER).then(|| member.tombstone())?
-    }
-
-    /// The crew may be down when older disks of it and of the stations are started. A census and a station that has restarted
-    /// both ask the hosts over the site, so any one of these then keeps the session closed.
-    pub fn give_close_to_keepers(&self, ctx: &mut Context, member: &Member, tombstone: &Tombstone) {
-        let crew = member.consensus.crew().hosts();
-        let others =
-            self.stations.in_range.iter().filter(|it| !crew.contains(it) && tombstone.progress.is_some());
-        others.take(KEEPERS).for_each(|&host| ctx.send(host, PeerBody::Tombstone(tombstone.clone().into())));
     }
 
     /// Call it once the fence has been sent. Otherwise a closed session that kept moving would never be deleted.

@@ -18,7 +18,8 @@ pub(super) struct Checker {
     progress: StateCheck,
     /// The crew that `voters` is of.
     crew: Option<Position>,
-    /// `None` for the founders, who each built their own state, and before version 7.
+    /// `None` for the founders, who each built their own state, and before version 7. Also while the crew is joint, since an
+    /// objection could then keep a dead voter in it.
     voters: Option<Digest>,
     is_allowed: bool,
 }
@@ -35,7 +36,7 @@ impl Checker {
             let mut voters = crew.voters.clone();
             voters.sort();
             let are_founders = voters.iter().all(|it| consensus.spec.founders.contains(it));
-            self.voters = (crew.version >= ProtocolVersion::SEVEN && !are_founders)
+            self.voters = (crew.version >= ProtocolVersion::SEVEN && !are_founders && !crew.is_joint())
                 .then(|| Digest::default().chain(&wire::encode_for_hash(&voters)));
         }
     }
