@@ -49,7 +49,8 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [What outlasts a lost log](what-outlasts-a-lost-log.md) | Stations record the last rejection, the last call, barred clients and tracks' numbers |
 | [Reading before counting](reading-before-counting.md) | After a restart, a disk counts only once its base has been read |
 | [Restarts and old disks](restarts-and-old-disks.md) | A restarted host is no witness to the configuration until it has heard from others |
-| [Names and closes on hosts](names-and-closes-on-hosts.md) | A design for keeping closes and names when stations go back. It is not built |
+| [Names and closes on hosts](names-and-closes-on-hosts.md) | Hosts outside a crew keep its name and remember its forced close, in case the stations go back. Copies of tombstones failed |
+| [Checking seeded copies](checking-seeded-copies.md) | The source logs digests of its whole state, in parts, whenever the voters have changed |
 | [One account](one-account.md) | A close, a save and a restore read one list of what has left a session, and one of what it owes |
 | [One path and three answers](one-path-and-three-answers.md) | A command for many sessions runs the single one, and a lookup can answer that it does not know |
 | [True results](true-results.md) | The ledger alone says which calls and jobs are open, and no answer is believed that a running request could explain |

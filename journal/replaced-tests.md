@@ -327,3 +327,14 @@ By reading, a host counts only once a neighbour has answered it, and a command d
 
 It came in as expected to fail, but shows its bug only if a gap between late inputs happens to pass 2 s. In one run of CI none did in nine tries, which failed that run, although the checker's mistake is still there.
 A unit test now gives the checker that history, and is expected to fail in every run. The case keeps its demand, and is advisory until the bug is fixed. Nobody else has checked this change.
+
+## Tests that needed a bug for their set-up
+
+Nobody else has checked these changes.
+
+| Test | Change |
+|---|---|
+| `nor_does_a_wrong_follower_that_has_seeded_the_source` | It had a damaged donor seed a member unnoticed, which was O2774. Two stories replace it. If the donor's base is damaged too, the session must stop and keep the one right state, as before. If not, both wrong copies must be mended |
+| The cases of `save_hides_a_divergence`, and `the_operator_is_told_why_and_what_to_do` | They stopped a session by way of O2774 or T1635. The bit now flips before the source seeds a spare, which leaves one voter against two with a common past, as before. Their demands are unchanged |
+| `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it` | It demanded an operator's word after a failed forced close, which was T3060. It now demands service without one |
+| `a_member_remembers_which_host_has_contradicted_its_crew` | The function that it calls returns a set, and it demands the same one host |
