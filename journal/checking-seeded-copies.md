@@ -26,6 +26,7 @@ Between checks an entry has no more bytes, and a batch costs a few comparisons.
 - Slices are hashed before an entry's turns, since a turn that fails leaves the source half changed.
 - The progress is in the ledger, so a successor carries on, and a base says which check its state has passed.
 - At first the check began with the joint crew. It now waits for that to end, so that an objection cannot stop a crew that still has a dead voter.
+- It also waits until every voter is hot. A repair makes a voter first and seeds it afterwards, so the check had sometimes ended before the cut. A case that found its spare without a state showed that.
 - A recovery renames every voter, so it is followed by a check. That compares three states which were read from three disks.
 
 ## Wrong guess

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::member::Consensus;
 use crate::{
-    CheckedSlices, Digest, Ledger, Note, Outcome, Position, ProtocolVersion, StateCheck, Step, Time, wire,
+    CheckedSlices, Digest, Ledger, MemberId, Note, Outcome, Position, ProtocolVersion, StateCheck, Step,
+    Time, wire,
 };
 
 /// A slice is 64 KiB, and takes under 10 µs. A batch with events gets few, since those wait for them.
@@ -21,17 +22,17 @@ pub(super) struct Checker {
     /// `None` for the founders, who each built their own state, and before version 7. Also while the crew is joint, since an
     /// objection could then keep a dead voter in it.
     voters: Option<Digest>,
-    is_allowed: bool,
+    is_due: bool,
 }
 
 impl Checker {
     pub fn of(newest: &Ledger) -> Self {
-        Self { progress: newest.state_check, crew: None, voters: None, is_allowed: false }
+        Self { progress: newest.state_check, crew: None, voters: None, is_due: false }
     }
 
-    pub fn follow(&mut self, consensus: &Consensus, is_allowed: bool) {
+    /// `hot` are the followers that are. A repair makes a voter before it has been seeded, and a check must begin after that.
+    pub fn follow(&mut self, consensus: &Consensus, hot: &[MemberId], is_allowed: bool) {
         let crew = consensus.crew();
-        self.is_allowed = is_allowed;
         if self.crew.replace(crew.since) != Some(crew.since) {
             let mut voters = crew.voters.clone();
             voters.sort();
@@ -39,10 +40,13 @@ impl Checker {
             self.voters = (crew.version >= ProtocolVersion::SEVEN && !are_founders && !crew.is_joint())
                 .then(|| Digest::default().chain(&wire::encode_for_hash(&voters)));
         }
+        let are_seeded = || crew.voters.iter().all(|it| *it == consensus.me || hot.contains(it));
+        let next_slice = self.voters.and_then(|it| self.progress.next_slice(it));
+        self.is_due = is_allowed && next_slice.is_some_and(|next| next > 0 || are_seeded());
     }
 
     fn unchecked_voters(&self) -> Option<Digest> {
-        self.voters.filter(|&it| self.is_allowed && self.progress.next_slice(it).is_some())
+        self.voters.filter(|&it| self.is_due && self.progress.next_slice(it).is_some())
     }
 
     pub fn due_at(&self, last_batch: Time) -> Option<Time> {
