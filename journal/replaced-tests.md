@@ -338,3 +338,7 @@ Nobody else has checked these changes.
 | The cases of `save_hides_a_divergence`, and `the_operator_is_told_why_and_what_to_do` | They stopped a session by way of O2774 or T1635. The bit now flips before the source seeds a spare, which leaves one voter against two with a common past, as before. Their demands are unchanged |
 | `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it` | It demanded an operator's word after a failed forced close, which was T3060. It now demands service without one |
 | `a_member_remembers_which_host_has_contradicted_its_crew` | The function that it calls returns a set, and it demands the same one host |
+
+## The station's small directory
+
+`the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.
