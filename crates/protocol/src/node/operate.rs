@@ -250,7 +250,7 @@ impl Node {
             let spec = if let Trace::Held { spec, .. } = self.trace(session) { Some(spec) } else { None };
             let end =
                 self.end_of_whole_log(session).filter(|_| crew.version >= crate::ProtocolVersion::SEVEN);
-            let deleted_log = end.map(|end| (self.host.id, end));
+            let deleted_log = end.map(|end| Box::new((self.host.id, end)));
             self.retire(
                 now,
                 session,

@@ -205,9 +205,10 @@ impl Recovery {
             self.given_up.extend(spare.map(|_| from));
             self.deleted_on.remove(&from);
             if let Holding::Retired(Tombstone { ending: Some(_), crew, deleted_log, .. }) = &reply.holding {
-                let own =
-                    deleted_log.filter(|&(host, end)| host == from && !self.crew.has_left_out(crew, end));
-                self.deleted_on.insert(from, own.map(|(_, end)| end));
+                let own = deleted_log
+                    .as_deref()
+                    .filter(|&&(host, end)| host == from && !self.crew.has_left_out(crew, end));
+                self.deleted_on.insert(from, own.map(|&(_, end)| end));
             }
             let holding = spare.map_or(reply.holding, |spare| Holding::Nothing { spare });
             self.answers.insert(from, (holding, asked_at));
