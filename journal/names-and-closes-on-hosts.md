@@ -20,6 +20,7 @@ A few *keepers* for each site would store every name and close, a majority of th
 **Names** (`admin/src/keepers.rs`). A creation gives its name and founders to three answering hosts outside the crew, in the order of a hash of the site and the host. While any host is silent, a command reads the first twelve that answer.
 
 - A kept name counts only if no station has its close, and most of its last crew are silent. So keepers need not hear of closes, and a dead crew holds up one name and no other.
+- It does not count where silent hosts already stop a command, which then says to start or revoke them.
 - A keeper answers before it has stored the name, so a hung disk delays no creation.
 - Each time that a keeper has 256 more names, the command drops those that the stations have as closed.
 - Nothing is written back to the stations, so a wrong keeper changes no record.

@@ -151,7 +151,10 @@ impl Operator {
         (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted(&self.cluster.file));
         survey.silent_witnesses = records.silent_witnesses().collect();
         survey.revoked.clone_from(&self.cluster.file.revoked.hosts);
-        let kept = self.known_only_to_keepers(survey, &wanted);
+        let mut kept = self.known_only_to_keepers(survey, &wanted);
+        // A gap already stops commands, and says what to do.
+        let gaps = if kept.is_empty() { Vec::new() } else { self.gaps(survey, &records) };
+        kept.retain(|_, it| it.label.as_ref().is_some_and(|it| gaps.iter().all(|gap| gap.site != it.site)));
         survey.recorded.extend(kept.clone());
         if !survey.unheld().is_empty() {
             // Those sessions may have been founded since the hosts answered.
