@@ -57,7 +57,7 @@ def flip_before_a_base(is_in_the_donor):
 
 
 def flip_before_the_source_seeds(is_in_the_source):
-    """Only one voter differs from the other two, which share a past that it lacks, so nothing shows who is right. Also returns that voter."""
+    """Also returns the one voter that differs. The others share a past that it lacks, so nothing shows who is right."""
     cluster = with_failing_memory(4, has_network=True)
     cluster.start(0, 1, 2, *cluster.terminals)
     session, client = cluster.serve("turbine", apps.from_text(APP))
