@@ -333,6 +333,17 @@ A unit test now gives the checker that history, and is expected to fail in every
 The fixes of [K2745](bugs/k2745-refused-client-is-called-untold.md) and [K2746](bugs/k2746-early-successor-is-called-late.md) each remove a wrong verdict. Both cases gate CI now, with their demands unchanged.
 K2745's unit test has the same history, and says that the record would show a reopening. Other tests only fill in the two new fields, with the values that keep the old rules. Nobody else has checked these changes.
 
+## Tests that needed a bug for their set-up
+
+Nobody else has checked these changes.
+
+| Test | Change |
+|---|---|
+| `nor_does_a_wrong_follower_that_has_seeded_the_source` | It had a damaged donor seed a member unnoticed, which was O2774. Two stories replace it. If the donor's base is damaged too, the session must stop and keep the one right state, as before. If not, both wrong copies must be mended |
+| The cases of `save_hides_a_divergence`, and `the_operator_is_told_why_and_what_to_do` | They stopped a session by way of O2774 or T1635. The bit now flips before the source seeds a spare, which leaves one voter against two with a common past, as before. Their demands are unchanged |
+| `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it` | It demanded an operator's word after a failed forced close, which was T3060. It now demands service without one |
+| `a_member_remembers_which_host_has_contradicted_its_crew` | The function that it calls returns a set, and it demands the same one host |
+
 ## The station's small directory
 
 `the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.
