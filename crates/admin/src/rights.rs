@@ -40,6 +40,7 @@ impl Call {
                     | Self::CheckParts { .. }
                     | Self::GetBundle(_)
                     | Self::PutAssetPart(_)
+                    | Self::Names(_)
                     | Self::HostInfo
                     | Self::GetConfiguration
                     | Self::ConnectedStations

@@ -2,6 +2,7 @@
 //! which sends its reply back as `Mail`.
 
 mod download;
+mod names;
 pub(crate) mod stations;
 mod unrecorded_saves;
 mod upload;
@@ -20,6 +21,7 @@ use statite_store::{Bases, Bundles, Log};
 use statite_sys::Worker;
 
 use self::download::Downloads;
+use self::names::KeptNames;
 use self::unrecorded_saves::UnrecordedSaves;
 use self::upload::Uploads;
 use crate::bundles::Preparer;
@@ -47,6 +49,7 @@ struct AdminWorker {
     bundles: Bundles,
     preparer: Arc<Preparer>,
     uploads: Uploads,
+    names: KeptNames,
     unrecorded_saves: UnrecordedSaves,
     engine: Engine,
     telemetry: Arc<Telemetry>,
@@ -63,7 +66,7 @@ impl AdminHandler {
         host: &Dependencies,
     ) -> Self {
         let uploads = Uploads::new(bases.clone());
-        let downloads = Downloads::new(bases);
+        let (downloads, names) = (Downloads::new(bases), KeptNames::read(configurator.log_directory()));
         let admin_worker = Arc::new(AdminWorker {
             configurator,
             log,
@@ -71,6 +74,7 @@ impl AdminHandler {
             bundles: host.bundles.clone(),
             preparer,
             uploads,
+            names,
             unrecorded_saves: UnrecordedSaves::kept_in(base_directory),
             engine: host.engine,
             telemetry: host.telemetry.clone(),
@@ -227,6 +231,7 @@ impl AdminWorker {
                 self.configurator.record_confirmation(layout, &offer).map_err(|error| error.to_string())?;
                 Reply::Done
             }
+            Call::Names(call) => self.names.serve(call),
             Call::EndDoubt(offer) => {
                 self.configurator.end_doubt(&offer).map_err(|error| error.to_string())?;
                 Reply::Done
