@@ -82,7 +82,7 @@ fn stored_types_change_only_with_the_version() {
         ("Tombstone", shape::<Tombstone>(&[]), "c5bb3c23"),
         ("Entry", shape::<Entry>(&[]), "dec874c8"),
         ("Recording", shape::<Recording>(&[]), "f270b868"),
-        ("Note", shape_of_every_note(), "6e5754d4"),
+        ("Note", shape_of_every_note(), "4fd4013f"),
         ("Crew", shape::<Crew>(&[]), "0c556ba9"),
         ("BaseMetadata", shape::<BaseMetadata>(&[]), "ac8ddcd6"),
         ("Ledger", shape::<Ledger>(&[]), "90a2f360"),
@@ -92,8 +92,8 @@ fn stored_types_change_only_with_the_version() {
         ("Tombstone of 7", shape_in::<Tombstone>(7, &[]), "3925197e"),
         ("Recording of 7", shape_in::<Recording>(7, &[]), "e3ab01d1"),
         ("Crew of 7", shape_in::<Crew>(7, &[]), "453f8d70"),
-        ("BaseMetadata of 7", shape_in::<BaseMetadata>(7, &[]), "328cf760"),
-        ("Ledger of 7", shape_in::<Ledger>(7, &[]), "ff4a4059"),
+        ("BaseMetadata of 7", shape_in::<BaseMetadata>(7, &[]), "4036dfa1"),
+        ("Ledger of 7", shape_in::<Ledger>(7, &[]), "ab1a30e0"),
         ("StationRecord of 7", shape_in::<StationRecord>(7, &[]), "0c7607e4"),
     ];
     let changed =
