@@ -18,6 +18,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [TLS at stations](tls-at-stations.md) | They serve it themselves, and a renewal that is wrong changes nothing |
 | [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes hide the stations' syncs, at the second attempt |
 | [The stages of an input](stages-of-an-input.md) | Where the median's 5 ms went. Only the stations' sync was large, and two ticks together stay |
+| [A station's tick](a-stations-tick.md) | One thread reads, syncs and vouches once a millisecond, and less often where cores are short. That halved a station's cost |
 | [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
 | [A station that has lost its record](whole-records.md) | It has no say until a source has refilled it, and stations copy each other's records |

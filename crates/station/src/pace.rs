@@ -3,10 +3,16 @@
 //! A sync costs the same for one mark as for a hundred, and a busy session's marks come a hop before its outputs. So a busy
 //! station lets packets gather, and syncs once in each tick. Ticks follow the wall clock, since a message waits for the later
 //! of its site's stations. Times here are since the epoch.
+//!
+//! Where cores are short, a station would spend its whole share of them on syncs, while inputs wait for other threads. So its
+//! ticks are then longer.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(1);
+const MOST_DOUBLINGS: u32 = 2;
+const LOOK_AT_CORES_EVERY: Duration = Duration::from_millis(250);
 /// Clients send on whole ticks, and are not to wait for a core then.
 const PHASE: Duration = Duration::from_micros(500);
 /// A source that waits for no answer sends its notes much further apart.
@@ -18,6 +24,7 @@ const HURRY_FOR: Duration = Duration::from_millis(10);
 pub(crate) struct Pace {
     read_at: Duration,
     urged_at: Option<Duration>,
+    doublings: u32,
 }
 
 impl Pace {
@@ -37,14 +44,36 @@ impl Pace {
         self.urged_at = Some(self.read_at);
     }
 
+    pub fn look_at_cores(&mut self, now: Duration) {
+        thread_local!(static LAST: Cell<(Duration, [Duration; 2])> = Cell::default());
+        let (looked_at, before) = LAST.get();
+        if now.abs_diff(looked_at) >= LOOK_AT_CORES_EVERY {
+            let times = statite_sys::times_of_this_thread().unwrap_or(before);
+            LAST.set((now, times));
+            let [ran, waited] = [0, 1].map(|it| times[it].saturating_sub(before[it]));
+            self.on_times(now.abs_diff(looked_at), ran, waited);
+        }
+    }
+
+    fn on_times(&mut self, span: Duration, ran: Duration, waited: Duration) {
+        // One that hardly runs has nothing to give up.
+        let ran = ran.max(span / 25);
+        self.doublings = (1..=MOST_DOUBLINGS).filter(|&times| waited > ran * times).count() as u32;
+    }
+
+    pub fn tick(&self) -> Duration {
+        TICK * (1 << self.doublings)
+    }
+
     /// It is at most a tick, whatever the clock has done.
     pub fn pause(&self, now: Duration) -> Duration {
         if self.urged_at.is_some_and(|at| now.abs_diff(at) < HURRY_FOR) {
             return Duration::ZERO;
         }
+        let tick = self.tick();
         let into_tick =
-            Duration::from_nanos(((self.read_at + TICK - PHASE).as_nanos() % TICK.as_nanos()) as u64);
-        (TICK - into_tick).saturating_sub(now.abs_diff(self.read_at))
+            Duration::from_nanos(((self.read_at + tick - PHASE).as_nanos() % tick.as_nanos()) as u64);
+        (tick - into_tick).saturating_sub(now.abs_diff(self.read_at))
     }
 }
 
@@ -79,6 +108,21 @@ mod tests {
         pace.on_note(Duration::from_millis(2));
         assert_eq!(reads(&mut pace, 4500, 100), [4600, 4700, 4800, 4900]);
         assert_eq!(reads(&mut pace, 14_500, 100), [15_500, 16_500, 17_500, 18_500]);
+    }
+
+    #[test]
+    fn a_station_that_waits_for_a_core_longer_than_it_runs_syncs_less_often() {
+        let mut pace = Pace::default();
+        for (ran_ms, waited_ms, expected) in [
+            (20, 30, [2500, 4500, 6500, 8500]),
+            (10, 200, [4500, 8500, 12_500, 16_500]),
+            (50, 40, [1500, 2500, 3500, 4500]),
+            (1, 5, [1500, 2500, 3500, 4500]),
+        ] {
+            let [span, ran, waited] = [250, ran_ms, waited_ms].map(Duration::from_millis);
+            pace.on_times(span, ran, waited);
+            assert_eq!(reads(&mut pace, 500, 100), expected);
+        }
     }
 
     #[test]

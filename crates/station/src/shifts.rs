@@ -20,8 +20,6 @@ use crate::records::RecordFile;
 use crate::syncer::Syncer;
 use crate::witness::Witness;
 
-/// For how long a sync may leave the dish without a thread.
-const LONGEST_ABSENCE: Duration = Duration::from_millis(2);
 const AT_ONCE: Duration = Duration::from_nanos(1);
 
 struct Shifts<'a, 'env> {
@@ -70,7 +68,7 @@ impl Shifts<'_, '_> {
             };
             self.set_alarm(Duration::ZERO);
             let Some(mut syncer) = dish.serve(self.witness, || self.syncer.try_lock().ok())? else { break };
-            let absence = if dish.is_forwarding() { AT_ONCE } else { LONGEST_ABSENCE };
+            let absence = dish.longest_absence().max(AT_ONCE);
             drop(dish);
             self.set_alarm(absence);
             // After a failed sync the kernel may have dropped the pages, so a later one that succeeds would prove nothing.
