@@ -5,7 +5,7 @@ Stations cost 18 µs an input on the farm, against a target of 9. With 150 sessi
 
 ## Why the control rose
 
-Each of the ten ground machines of [that run](where-the-time-goes-at-full-size.md) logged its worst latency in every 10 s. The median of those was 58 to 148 ms, by machine.
+Ten ground machines of [that run](where-the-time-goes-at-full-size.md), all but the first, each logged their worst latency in every 10 s. The median of those was 58 to 148 ms, by machine.
 
 | It goes with the machine's | Range | Correlation |
 |---|---|---|
@@ -17,7 +17,7 @@ Each of the ten ground machines of [that run](where-the-time-goes-at-full-size.m
 So the ground was short of cores, and its busy disks were a symptom. Ten machines are few, and this is no experiment.
 
 The cause is that **a station's cost was set by the machine, and hardly by its load.** It woke for every packet, and began a sync as soon as the last had ended. Three sessions cost it 12 to 16% of a core, and twelve 18%.
-A ground machine had about nine stations, each with three such threads. The scheduler gives every thread a fair share, so together they took 1.5 cores, while the relay and the load waited beside them.
+A ground machine had about seven stations, each with three such threads. The scheduler gives every thread a fair share, so together they took 1.5 cores, while the relay and the load waited beside them.
 
 ## The design
 
@@ -26,7 +26,7 @@ A ground machine had about nine stations, each with three such threads. The sche
 | From a mark to its output | The dish, the syncer, the other station's link, the headsets | The dish, the headsets |
 | A busy station is woken by | Each packet, write, sync and vouch | Its tick, and its sync |
 | Under the witness's lock | Decisions, `pwrite`, and waking the syncer | Decisions |
-| Syncs a second | Up to 3,000 | 1,000, or 250 where cores are short |
+| A sync begins | As soon as the last has ended | Every 1 ms, or up to 4 where cores are short |
 
 - **Packets that come during a sync can only wait for the next,** so the thread that syncs also reads. A second takes over if a sync is slow, since pings, operators and forwarded messages must not wait for a disk. That also fixes [T2620](bugs/t2620-hung-write-stops-a-stations-headsets.md).
 - **A vouch matters only to a held message,** so the thread that holds one reads the link itself. If another thread has the link, it does not wait for that.
@@ -88,10 +88,10 @@ That needs a ledger that stops short of what the term has inherited, and a mark 
 ## What lost, and wrong guesses
 
 - **An interval that follows the clients' waiting** was built and taken out. Stations told each other how many messages had waited, and spaced their syncs by up to 2 ms while under one in eight had.
-  I had expected nearly every mark to come early. In fact 15 to 45% of the farm's messages wait at any interval, so it stayed near zero, and the one thread then synced more often than the three had.
+  I had expected nearly every mark to come early. In fact 15 to 45% of the farm's messages wait at any interval, so it stayed near zero.
 - **A fixed 1.5 or 2 ms** saved 38 and 46%, where 1 ms saves 25. It held messages 210 and 300 µs longer on average, and the worst of a second is what the pause counts.
 - **No tick for 50 ms after two close notes.** Every effect makes such a pair, so a farm's station was often without its tick. It is now 10 ms.
-- **That version 7 had made stations dearer.** An answer is measured twice before it is encoded, but all encoding in the thread that notes is 0.5% of a full station. Calls are recorded only when an app makes one, and no load here does.
+- **That version 7 had made stations dearer.** An answer is measured twice before it is encoded, but all encoding in the thread that notes is 0.5% of a full station. The recording of calls was not timed by itself.
 
 ## Left alone
 
