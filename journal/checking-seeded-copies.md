@@ -32,6 +32,14 @@ Between checks an entry has no more bytes, and a batch costs a few comparisons.
 ## Wrong guess
 Passing a check looked like a fresh start for every copy's list of loads. But a wrong source and the member that it has seeded both pass. They would then have outvoted the one right copy, which fails. So only the check that the *objector* has passed counts.
 
+## What the new entries stirred up
+They redraw every simulator seed. With earlier forms of the check, two fixed seeds failed, and pass now only because they were drawn again.
+
+- Seed 1522: a first crew that was put back told a client `recovering`, while the real crew was waiting for an operator.
+- Seed 52048, without incidents: a voter still lacked the crew, the log or a state 20 s after the last fault. It was not traced.
+
+Mixed seed 46000000030 found an older mistake. A session that had just been raised tried an outdated host as its relay to a station, with facts that only version 7 reads. Such a session now tries new relays only with requests that any build reads.
+
 ## Left
 - The app runs between the parts. It can move damage from a slice that has yet to be hashed into one that has been, and overwrite the first.
 - A voter that is seeded again under its own identity is not checked until the next change.
