@@ -42,7 +42,7 @@ One run each on 32 quiet cores, in ms. Before is `8c616b23`, and after is `ab955
 | `plane-pass.toml`, 80 s, before | 25, 76, 138 | 44 | 213 | |
 | After | 27, 75, 114 | 47 | 198 | |
 
-Some of the full station's bases now fall after the end of so short a run. Hosts' cost is the same. The price is that a newcomer is ready later, by at most half of its margin.
+`half-pass.toml` had 4.7, 10.0 and 15.5 in one later run of 80 s, beside a control of 6.9. That build had other changes too. Some of the full station's bases now fall after the end of so short a run. Hosts' cost is the same. The price is that a newcomer is ready later, by at most half of its margin.
 
 **The plane pass gains nothing.** Its bases already queue for their links. Each successor starts to send to the next plane just after its fence, so the pass's later fences fall among those bases, on a machine with 28 of its 32 cores busy.
 From the first fence on, each second's p99 is 70 to 87 where it was 28, also after the last fence. The switch is 7 at the median. The bases share no link with a commit. On a busier machine they took only 2 cores, but with them the live threads waited for a core as long as they ran, where it had been half as long. So nearly all of that pause is the machine's, or the bases' on it, and little is the fence's.
@@ -52,14 +52,14 @@ From the first fence on, each second's p99 is 70 to 87 where it was 28, also aft
 A drain does fence all of a host's sessions within about 0.1 s. In the same instant every crew that had the host began to replace it, so each of those fences met all the bases. Those now wait for 1 s, and are then spread over at most 4 s.
 That holds only while the draining host is hot and the source's window has the time, and not across thin links. A drain of five or more sessions therefore ends up to 5 s later.
 
-These runs had 32 of the full station's sessions on 12 cores of a busy machine, and 16 fences each.
+Host 0 of `full-station.toml` was drained, which made 32 fences. These are two pairs of 16 s on 32 cores, with 2 to 11 s stolen.
 
-| ms | Pause p50, worst | Switch p50, worst | Control p95 |
-|---|---|---|---|
-| Before | 23.6, 37.9; 17.5, 20.8 | 23.6, 37.9; 14.2, 20.9 | 19.9; 20.5 |
-| After | 15.1, 22.5; 3.9, 5.6 | 8.2, 12.9; 4.0, 5.7 | 18.0; 10.2 |
+| ms | Pause p50 | Pause p95 | Control p95 | Worst input |
+|---|---|---|---|---|
+| Before | 172, 110 | 380, 153 | 220, 65 | 408, 186 |
+| After | 8.3, 10.8 | **10.7, 16.9** | 39, 31 | 73, 69 |
 
-**Sixteen fences together cost no more than one,** in the last and quietest run. So they are not spread, which would only put the later ones among the earlier ones' bases.
+**Fences that come together cost little more than one.** With half the sessions, 16 of them paused for 3.9 ms at the median and 5.6 at worst. So they are not spread, which would only put the later ones among the earlier ones' bases.
 
 ## One fence
 
@@ -87,6 +87,6 @@ These runs had 32 of the full station's sessions on 12 cores of a busy machine, 
 
 - At `ab9559fa`, `Plan::without_incidents(274)` is refused after one fault. The old source's copy diverges as a follower. The other three copies seem to descend from one donor, so nothing is emitted for the 2.0 s in which it replays its whole log.
 - The plane pass's next bases could wait for its last fence. That would shorten the pause and no input's wait, since the same stalls would come a few seconds later. It would also idle the scarce links for 9 s of 80, before any source knows their load.
-- A host that stalls for 50 to 100 ms a few times sends all its sources away at once. One plane pass on a busy machine had 88 such moves, 39 of them in one second, and some went to a host that set 10 s later. Three quiet runs had none, and one with 26 s stolen had 65.
+- A host that stalls for 50 to 100 ms a few times sends all its sources away at once. One plane pass on a busy machine had 88 such moves, 39 of them in one second, and some went [to a host that was about to set](bugs/t3120-limping-source-goes-back-to-a-setting-host.md). Three quiet runs had none, and one with 26 s stolen had 65.
 - Each cell of a host compiles an app for itself, on two threads that do not give way.
 - On a machine that gave the plane pass a third of the cores that it needs, its 200 sessions made 356 moves for being unheard and 29 for slowness in 83 s.
