@@ -48,6 +48,9 @@ Huge pages had been [tried](whole-ticks.md#tried-and-not-kept) with cores to spa
 
 The measured gain is from a private copy of the code. What was kept maps the file itself in the same way, which needs a kernel and a file system that can. Huge pages for the heap as well gained nothing more.
 
+**Whole runs on 32 cores have not shown a lower cost.** One pair of `plane-pass.toml` cost hosts 161 µs an input both ways. Its pause at p95 was 218 ms without these changes and 85 with them, but 78 and 28 s were stolen, so that decides nothing.
+`cost.toml`, with huge pages and without the change to packets, cost 44 µs twice, against 41 and 46.
+
 ## Tried, and not kept
 
 Each variant had about eight seconds of one run, whose seconds differed by about 4%. The figures are the live threads' cores, and the median latency in ms. The last two columns are from a quiet machine of 32 cores, before any plane had set.
@@ -64,6 +67,7 @@ Each variant had about eight seconds of one run, whose seconds differed by about
 | Two ticks together, never | | | | 3.38, 16.8 |
 | A source never syncs on its live thread | | | | 2.88, 16.8 |
 
+The plane pass's live threads wait for a core 0.3 as long as they run, and rounds are spread only above 0.8. A threshold of 0.3 is the next thing to try. It was not kept, since its effect on the pause was never timed.
 Never taking two ticks together cost 16% more and left the median as it was, where [it had gained 0.7 ms](stages-of-an-input.md#each-change-by-itself) before. That was not traced.
 
 ## A short way for inputs
