@@ -66,5 +66,6 @@ That waking was most of the cost. It was about a third. What is left is mostly t
 - Jitter could be drawn so that packets fall due on the beat, and are never late. But they would then not be jittered independently.
 - Keeping the sessions of a site and cell on one load thread would save packets. Hosts would then have an easier load.
 - A headset whose thread polls sends each input as it falls due, and not once in `clients.batch_ms`. Its lateness is then sampled only after stalls of over a batch, so `full-station.toml` reports a load that is far later than it was.
-- `full-station.toml` has six polling threads for 1.2 cores of work, since threads are counted by inputs.
+- `full-station.toml` has six polling threads for 1.2 cores of work, since threads are counted by inputs. With `lab.live_threads=3`, one pair of 25 s gave back three cores, and inputs were 6.0 ms above the floor in place of 6.8.
+  Links were 0.12 ms late at p99 in place of 0.07. No session moved in that time, and a drain overflows the sockets even with six, so three are not the default until a whole run has shown them to be enough.
 - Beacons and the sampling of links took 16 cores in the run of 600.
