@@ -294,11 +294,21 @@ impl Stage {
         }
     }
 
-    pub(super) fn on_release(&mut self, Release { client: pid, from, message, word, .. }: Release) {
+    pub(super) fn on_release(
+        &mut self,
+        Release { client: pid, from, message, addressee, word, .. }: Release,
+    ) {
         let (client, from) = (self.processes[pid].id, from.0 as usize);
         self.released += 1;
-        self.deliver(from, client, &message);
-        self.in_flight.push_back((self.now + HOP, Packet::From(client, from, ClientMessage::Released(word))));
+        if self.running.contains(&pid) {
+            let now = self.time();
+            self.processes[pid].downlink.send(self.now, Packet::To(client, from, message));
+            self.processes[pid].receive(self.now, now);
+        }
+        if addressee == self.processes[pid].client.nonce() {
+            self.in_flight
+                .push_back((self.now + HOP, Packet::From(client, from, ClientMessage::Released(word))));
+        }
     }
 
     pub(super) fn step_processes(&mut self) {
