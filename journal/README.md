@@ -18,6 +18,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [TLS at stations](tls-at-stations.md) | They serve it themselves, and a renewal that is wrong changes nothing |
 | [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes hide the stations' syncs, at the second attempt |
 | [The stages of an input](stages-of-an-input.md) | Where the median's 5 ms went. Only the stations' sync was large, and two ticks together stay |
+| [A station's tick](a-stations-tick.md) | One thread reads, syncs and vouches once a millisecond, and less often where cores are short. That halved a station's cost |
 | [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
 | [A station that has lost its record](whole-records.md) | It has no say until a source has refilled it, and stations copy each other's records |
@@ -54,6 +55,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [One account](one-account.md) | A close, a save and a restore read one list of what has left a session, and one of what it owes |
 | [One path and three answers](one-path-and-three-answers.md) | A command for many sessions runs the single one, and a lookup can answer that it does not know |
 | [True results](true-results.md) | The ledger alone says which calls and jobs are open, and no answer is believed that a running request could explain |
+| [What a move must carry](what-a-move-must-carry.md) | A successor is told what it used to guess, and the guess stays only for faults |
 | [Finding a secret](finding-a-secret.md) | One decoder finds a secret's spellings in an answer |
 
 ## Crews and placement

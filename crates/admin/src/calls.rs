@@ -122,6 +122,15 @@ pub enum Call {
     EndDoubt(Vec<Signed>),
     /// Since version 7.
     Names(super::NamesCall),
+    /// The host lists this session among its `unrecorded_saves` for good, whether or not it holds it. Answered with `Done`
+    /// once that is on disk. Since version 7.
+    WitnessSave(SessionId),
+    /// Has the host read these parts of a bundle's assets. Answered with `HasBundle`, which is false if one is missing or
+    /// damaged. Since version 7.
+    CheckParts {
+        bundle: [u8; 32],
+        parts: Vec<[u8; 32]>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
