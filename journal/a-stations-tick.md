@@ -91,7 +91,7 @@ That needs a ledger that stops short of what the term has inherited, and a mark 
   I had expected nearly every mark to come early. In fact 15 to 45% of the farm's messages wait at any interval, so it stayed near zero.
 - **A fixed 1.5 or 2 ms** saved 38 and 46%, where 1 ms saves 25. It held messages 210 and 300 µs longer on average, and the worst of a second is what the pause counts.
 - **No tick for 50 ms after two close notes.** Every effect makes such a pair, so a farm's station was often without its tick. It is now 10 ms.
-- **That version 7 had made stations dearer.** An answer is measured twice before it is encoded, but all encoding in the thread that notes is 0.5% of a full station. The recording of calls was not timed by itself.
+- **That version 7 had made stations dearer.** An answer is measured twice before it is encoded, but all encoding in the thread that notes is 0.5% of a full station. The recording of calls was not timed. By reading, a session that keeps calling has one whole record written in each round trip to the ground, in a sync that is due anyway.
 
 ## Left alone
 
@@ -99,3 +99,4 @@ That needs a ledger that stops short of what the term has inherited, and a mark 
 - A source sends each commit's mark although a follower usually has. Leaving it out would save about a fifth of the ground's packets where a process has few sessions. It would cost up to 25 ms, once, when early notes stop.
 - Offers wait for the next append, and a session with under four entries uncommitted makes none, which is the likely reason that so many messages wait. If the source sent its offer to the stations, they could join it with the follower's sync themselves, for every session.
 - The headsets' loops are three quarters of a full station, and nearly half of that is the kernel's, mostly TCP.
+- The ping shuffled the simulator's seeds, and in one build between two merges seed 46000000030 of `mixed_builds` failed. A raised session relayed its facts through a host in range that still ran version 6, and could not read them. By reading, that costs the 50 ms until the next relay is tried. A source does not know the builds of hosts outside its crew.
