@@ -33,10 +33,7 @@ Between checks an entry has no more bytes, and a batch costs a few comparisons.
 Passing a check looked like a fresh start for every copy's list of loads. But a wrong source and the member that it has seeded both pass. They would then have outvoted the one right copy, which fails. So only the check that the *objector* has passed counts.
 
 ## What the new entries stirred up
-They redraw every simulator seed. With earlier forms of the check, two fixed seeds failed, and pass now only because they were drawn again.
-
-- Seed 1522: a first crew that was put back told a client `recovering`, while the real crew was waiting for an operator.
-- Seed 52048, without incidents: a voter still lacked the crew, the log or a state 20 s after the last fault. It was not traced.
+They redraw every simulator seed. With an earlier form of the check, two fixed seeds met [O3200](bugs/o3200-former-crew-says-recovering-too-soon.md) and [T3201](bugs/t3201-slow-voter-replays-for-twenty-seconds.md). They pass now only because they were drawn again.
 
 Mixed seed 46000000030 found an older mistake. A session that had just been raised tried an outdated host as its relay to a station, with facts that only version 7 reads. Such a session now tries new relays only with requests that any build reads.
 
@@ -45,4 +42,4 @@ Mixed seed 46000000030 found an older mistake. A session that had just been rais
 - A voter that is seeded again under its own identity is not checked until the next change.
 - The next change of crew does not wait for the check. With gigabytes of state and two quick replacements, its end may compare only copies with one past.
 - Sessions at version 6 are not checked.
-- `crates/model` has no check. The rule has unit tests in `provenance.rs`, stories and cases.
+- The model (`crates/model/src/seeding.rs`) was written afterwards, and takes a check for one step. It holds in 1,099 states, and finds the wrong guess.

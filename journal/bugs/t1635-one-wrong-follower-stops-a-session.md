@@ -13,6 +13,8 @@ Partly fixed. **T1635: one flipped bit in a follower can stop a session until an
 
 **Still open.** If the bit flips and reaches that follower's base *before* the check, and the source seeds the new voter, one copy differs from two that share a past. Hosts see the same as in R1680's `with_a_wrong_source`, where the one follower is right, so the session stops. That takes the flipped bit and a change of crew before any turn reads it.
 
+Seed 274 without incidents met this at `ab9559fa`: the old source diverged as a follower, and the other copies had one donor. That is the story `no_client_is_refused_while_a_wrong_follower_replays_a_long_log`, which now passes.
+
 **Runs.** Before the fix it failed 3 of 3, and its control passed 3 of 3. With an earlier form of its set-up, the build without R1322's fix passed 3 of 3.
 
 Found by the tester of the core's fixes.

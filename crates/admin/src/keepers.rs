@@ -41,7 +41,8 @@ impl Operator {
         for (keeper, reply) in keepers.into_iter().zip(replies) {
             if matches!(reply, Ok(Reply::NameCount(count)) if count % DROP_EVERY == 0) {
                 let kept = self.read_names(&[keeper], &Wanted::Open);
-                let closed = self.with_stations_facts(kept).into_iter().filter(|(_, it)| it.end != End::Open);
+                let closed =
+                    self.with_stations_facts(kept).into_iter().filter(|(_, it)| !self.may_be_open(it));
                 let closed = closed.map(|(session, _)| session).collect();
                 self.tell_each(&[keeper], &Call::Names(NamesCall::Drop(closed)));
             }
@@ -65,8 +66,15 @@ impl Operator {
         let mut kept = self.read_names(&keepers, wanted);
         kept.retain(|session, _| !survey.recorded.contains_key(session));
         let mut kept = self.with_stations_facts(kept);
-        kept.retain(|_, it| it.end == End::Open);
+        kept.retain(|_, it| self.may_be_open(it));
         kept
+    }
+
+    /// A site is removed only once its sessions are closed, and its stations then no longer say so.
+    fn may_be_open(&self, facts: &Facts) -> bool {
+        let is_in_sky =
+            facts.label.as_ref().is_some_and(|it| self.cluster.sky.site_named(&it.site).is_some());
+        facts.end == End::Open && is_in_sky
     }
 
     /// In an order that every operator finds, and that a change of other hosts leaves as it is.
@@ -87,8 +95,9 @@ impl Operator {
     }
 
     fn with_stations_facts(&mut self, mut kept: BTreeMap<SessionId, Facts>) -> BTreeMap<SessionId, Facts> {
+        // Stations that are left of a removed site may be gone, and would only be waited for.
         let site_of = |facts: &Facts| facts.label.as_ref().map(|it| it.site);
-        for site in BTreeSet::from_iter(kept.values().filter_map(site_of)) {
+        for site in BTreeSet::from_iter(kept.values().filter(|it| self.may_be_open(it)).filter_map(site_of)) {
             let there = kept.iter().filter(|(_, it)| site_of(it) == Some(site)).map(|(&session, _)| session);
             let request = StationRequest::Read(Wanted::Sessions(there.collect()));
             for (session, facts) in self.ask_for_records(&self.stations_at(site), request).sessions() {
