@@ -1,5 +1,5 @@
-"""A session is suspended, and a bit flips in one follower. The other two members are then replaced, one after the other, from that
-follower or from a copy of it. Once resumed, the session must not serve the damaged state as if nothing had happened."""
+"""A session is suspended, and a bit flips in one follower. The other two members are then replaced, one after the other,
+from that follower or from a copy of it. Once resumed, the session must not serve the damaged state unnoticed."""
 
 from dead_hosts_objection_stands import flip_a_bit, trim_all_so_far, with_failing_memory
 from harness import apps, case, demand, expected_to_fail, say, wait, wait_for
