@@ -2,7 +2,7 @@
 from that follower or from a copy of it. Once resumed, the session must not serve the damaged state unnoticed."""
 
 from dead_hosts_objection_stands import flip_a_bit, trim_all_so_far, with_failing_memory
-from harness import apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import apps, case, demand, say, wait, wait_for
 from one_wrong_follower_stops_a_session import APP
 
 TRAPS_ON_ONE_BYTE = APP.replace("(br_if 0", "(if (i32.eq (local.get $len) (i32.const 1)) (then unreachable)) (br_if 0")
@@ -43,7 +43,6 @@ def replace_the_others(stays_suspended):
 
 
 @case("O3241", seconds=30)
-@expected_to_fail("no host has noticed")
 def after_two_repairs():
     replace_the_others(stays_suspended=True)
 
