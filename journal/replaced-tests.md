@@ -359,3 +359,8 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 ## The station's small directory
 
 `the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.
+
+## O2660's cases
+
+They opened the page on apps that are not the reference app, to which it now sends nothing (O2808). Their apps now welcome a client as that one does, and the demands are unchanged.
+The suspended session used to fail at its start. A page that is never served now has no waiting inputs, so that would have tested nothing. It now fails on the page's inputs, and the set-up waits until more are waiting. The released binary fails both cases with the API's tokens, and passes both controls. It now fails the second because the page is refused, where it used to run the stray inputs. Nobody else has checked this change.

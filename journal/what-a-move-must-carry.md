@@ -22,7 +22,8 @@ Three fixes were first planned with a new field, and needed none.
 Those three therefore work before the raise. Nothing here was timed.
 
 ## Wrong guesses
-- That a story shows a bug because it has the bug's shape. O2662's first story passed without the fix. Each story was then run with its fix taken out.
+- That a story shows a bug because it has the bug's shape. O2662's first story passed without the fix. Each bug's story was then run with its fix taken out.
+- That only `headset/test` drives the page. O2660's cases do too, on other apps, and the fix of O2808 broke them in CI.
 - That giving up a stream after 0.4 s of silence was all of [O2604](bugs/o2604-stale-transients-after-an-outage.md). It would have starved every path that is longer than that.
 - That a frame which never came on a link of 24 or 32 kbit/s was that fix's doing. The same frame is missing without it.
 
