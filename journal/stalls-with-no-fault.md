@@ -45,7 +45,7 @@ So nothing was changed. A fence does wait for its own two disks, and an output f
 
 ## What the cleaner asked of the disk
 
-In that run bases wrote 22.3 GB. The cleaner wrote 11.7 and **read 14.4**, all in pieces of 256 KiB. Its reading begins only when hosts start to set, after about three minutes, so shorter runs never showed it.
+In that run fetched bases were 22.3 GB of writes. The cleaner wrote 11.7 and **read 14.4**, all in pieces of 256 KiB. Its reading begins only when hosts start to set, after about three minutes, so shorter runs never showed it.
 
 The farm then ran at a sixteenth of its sizes and three times its speed, with a temporary patch that counted what each read was for. These are GB at full size, over the last 330 s of 510 s of sky, in one run each.
 
@@ -63,6 +63,17 @@ The first two rows are one run: the first counts the files that would have been 
 - **Entries were carried on hosts that were setting.** A host's two sites set 100 s apart, so the log was shrunk for sessions that left 40 s later. [An earlier entry](carrying-less.md) had proposed the five minutes.
   The cost is 3 GB more of blanks, since those segments reach the pool later.
 - What is still read to be carried is read with rests, unless the disk is short of room. That was not timed by itself.
+
+The same 300 s then ran with those changes, on another quiet machine. Stations had come to sync less by then too.
+
+| | The cleaner read, GB | It wrote | The worst input, ms | Stalls a session-hour | Control p99, ms | The probe's worst sync | Its syncs of over 5 ms |
+|---|---|---|---|---|---|---|---|
+| Before | 14.4 | 11.7 | 95 | 774 | 43 | 39 | 115 |
+| After | 0.7 | 12.9 | 39.5 | 377 | 10.5 | 9.5 | 8 |
+
+**The bytes are these changes' doing, and the tail may not be.** It is one run of each, and the stops of 35 ms were never tied to a request of ours. The median did not move, and nor did anything in a pair of 60 s.
+In the second run a temporary patch also read the driver's count of requests. During the two longest syncs it held 10 to 12, and none completed, so those were inside the device.
+Bases are now most of the bytes: 21.8 GB fetched and 11.7 saved.
 
 ## Hurrying a spare, which failed
 
