@@ -623,8 +623,11 @@ fn a_former_crew_tells_no_client_of_a_recovery_before_other_hosts_could_answer()
     let mut story = moved_on();
     story.stage.intercept(|from, to, _| if from.max(to) < 3 { Fate::Deliver } else { Fate::Lose });
     (0..2).for_each(|station| story.stage.stations[station].frozen = true);
-    story.bring_back_the_founders(story.old[2].clone());
     let guest = story.stage.open(7, statite_protocol::Start::Fresh);
+    story.stage.send(guest, "input");
+    story.stage.run(4000);
+    assert_eq!(story.stage.processes[guest].reason(), Some(&Reason::Unreachable));
+    story.bring_back_the_founders(story.old[2].clone());
     for _ in 0..45 {
         story.stage.run(10);
         let reason = story.stage.processes[guest].reason();
