@@ -77,6 +77,20 @@ In shares of a core on the shared machine. The quiet one is 1.5 to 2.4 times dea
 So one core carries 52 headsets, which is 208,000 inputs a second. At 72 both builds fell seconds behind, on a machine that was itself full.
 With more cores, headsets take a thread for every 16, and the limit is the thread that notes. By extrapolation that is full at 300 to 400 sessions. It could not be loaded so far.
 
+### Whose is a full station's tail
+
+On the quiet machine `full-station.toml` had a p99 of 15 to 17 ms above the floor with no move. Probes in the station timed each part, on the shared machine, where the floor is 12.8 ms. These are p99 in ms, as the median of ten seconds.
+
+| Run | The headset's latency | From the station's read to its acknowledgement | Of that: unread in its socket | Held for a vouch | Its tick is late by |
+|---|---|---|---|---|---|
+| On disk, nothing stolen | 20.8 | 19.8 | 1.3 | 1.5 | 0.5 |
+| In memory, twice | 19.5, 21.5 | 18.7, 20.2 | 0.9, 1.3 | 0.7, 1.1 | 0.5, 0.7 |
+| On disk, 3 s stolen | 23.7 | 22.3 | 2.3 | 2.4 | 1.0 |
+| The same, with loops waiting for 1.9 cores | 60.6 | 53.2 | 12.1 | 6.8 | 5.5 |
+
+**That tail did not come back while there were cores:** p99 was 7 to 9 above the floor. About 1 ms of it is the load's and the WebSocket's, at most 3 the station's, and the rest that of the hosts and the relay, which these probes do not tell apart.
+When cores ran short, every part grew together. The quiet machine's threads are dearer and it had 26 cores busy, so that is the likely cause there, but it was not probed.
+
 ## The fence
 
 Must a successor's first outputs wait for a sync? Probes showed that they do, for 0.3 to 0.9 ms. The next ones, which carry the inputs that were forwarded, mostly wait for nothing, since early notes cover them.
@@ -99,4 +113,4 @@ That needs a ledger that stops short of what the term has inherited, and a mark 
 - A source sends each commit's mark although a follower usually has. Leaving it out would save about a fifth of the ground's packets where a process has few sessions. It would cost up to 25 ms, once, when early notes stop.
 - Offers wait for the next append, and a session with under four entries uncommitted makes none, which is the likely reason that so many messages wait. If the source sent its offer to the stations, they could join it with the follower's sync themselves, for every session.
 - The headsets' loops are three quarters of a full station, and nearly half of that is the kernel's, mostly TCP.
-- The ping shuffled the simulator's seeds, and in one build between two merges seed 46000000030 of `mixed_builds` failed. A raised session relayed its facts through a host in range that still ran version 6, and could not read them. By reading, that costs the 50 ms until the next relay is tried. A source does not know the builds of hosts outside its crew.
+- The ping shuffled the simulator's seeds, and in one build between two merges seed 46000000030 of `mixed_builds` failed. A raised session relayed its facts through a host in range that still ran version 6, and could not read them. That has since been fixed, in `Stations::send`.
