@@ -331,11 +331,11 @@ A unit test now gives the checker that history, and is expected to fail in every
 ## The checkers of promises 10 and 13
 
 The fixes of [K2745](bugs/k2745-refused-client-is-called-untold.md) and [K2746](bugs/k2746-early-successor-is-called-late.md) each remove a wrong verdict. Both cases gate CI now, with their demands unchanged.
-K2745's unit test has the same history, and says that the record would show a reopening. Other tests only fill in the two new fields, with the values that keep the old rules. Nobody else has checked these changes.
+K2745's unit test has the same history, and says that the record would show a reopening. Other tests only fill in the two new fields, with the values that keep the old rules. [Another model has checked them](checks/k2745-and-k2746-replaced.md).
 
 ## Tests that needed a bug for their set-up
 
-Nobody else has checked these changes.
+Another model read the first three rows' changes, and found them as strict.
 
 | Test | Change |
 |---|---|
@@ -363,4 +363,4 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 ## O2660's cases
 
 They opened the page on apps that are not the reference app, to which it now sends nothing (O2808). Their apps now welcome a client as that one does, and the demands are unchanged.
-The suspended session used to fail at its start. A page that is never served now has no waiting inputs, so that would have tested nothing. It now fails on the page's inputs, and the set-up waits until more are waiting. The released binary fails both cases with the API's tokens, and passes both controls. It now fails the second because the page is refused, where it used to run the stray inputs. Nobody else has checked this change.
+The suspended session used to fail at its start. A page that is never served now has no waiting inputs, so that would have tested nothing. It now fails on the page's inputs, and the set-up waits until more are waiting. The released binary fails both cases with the API's tokens, and passes both controls. It now fails the second because the page is refused, where it used to run the stray inputs. Another model read the change, and found the demands as they were.
