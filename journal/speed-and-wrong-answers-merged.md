@@ -9,7 +9,7 @@
 | O1720's control | Probably compilers on its cores | [Measured against the release](bugs/o1720-js-second-try-repeats-its-collections.md), and left as it is |
 
 ## Fixed seeds are a weak gate
-Any change of timing draws every seed again. Five were seen to fail on some branch, and four of those then passed with no fix. Seeds 1522 and 52048 became O3200 and T3201, and 46000000030 was fixed.
+Any change of timing draws every seed again. Five were seen to fail on some branch, and three of those then passed with no fix. Seeds 1522 and 52048 became O3200 and T3201.
 Seed 274 failed under two unrelated changes. One was taken back and the other narrowed, so **the fixed set passes partly because we kept the changes under which it does.** By its trace, 274 is what is left of T1635. Nobody has confirmed that.
 A sweep of many fresh seeds on the merged commit would give the true rate, and has not been run.
 
@@ -23,5 +23,6 @@ The entries' figures "on a busy machine" from before that was found are mostly t
 ## Noticed, and left alone
 - The rules of R2901 and T3060 are not in the model. The check of seeded copies and R2902 were modelled after their code, and not before.
 - After O2922, a restored app takes inputs although it has had its last turn, and an upgrade then gives it another.
+- The simulator never meets a staggered change of crew, since it has too few sessions.
 - Hosts cost 2 to 5% more in the plane pass than at `58693543`. It is not traced.
 - The manual has grown by about 450 words, and six files of Rust have over 600 lines.
