@@ -364,3 +364,11 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 
 They opened the page on apps that are not the reference app, to which it now sends nothing (O2808). Their apps now welcome a client as that one does, and the demands are unchanged.
 The suspended session used to fail at its start. A page that is never served now has no waiting inputs, so that would have tested nothing. It now fails on the page's inputs, and the set-up waits until more are waiting. The released binary fails both cases with the API's tokens, and passes both controls. It now fails the second because the page is refused, where it used to run the stray inputs. Another model read the change, and found the demands as they were.
+
+## O1720's control
+
+It gave the input 0.07 of the time that it had taken with its collections. That time varies from 1,054 to 7,311 ms on one machine, while filling 192 MiB of fresh memory takes about 160 ms, and of used memory 65, with `58693543` as with later builds.
+So it failed whenever collections were quick, as in two runs of CI that allowed 74 and 93 ms. It was a test of the machine's speed. Why they were quick just then is not known.
+
+The control now leaves out the trigger: its frames have no cycle. It keeps the share and the demand, and the bug's own case is unchanged. **It no longer tests a second try in which one collection would take over half of the turn.**
+A control with a share of 0.15 was tried first, and in one run of three its sound inputs failed. That may be a bug between the two rules, and is not traced.

@@ -127,3 +127,13 @@ One run for each figure, before and after on the same machine and seed. Compare 
 | A relay and load that sleep, not kept | Plane pass, 80 s, 82203 | 1, 1, 1 | Control p95 44, lab 11.7 cores | With a higher priority 94 and 8.8. Without it 362, and 179 refusals |
 
 The farm also ran for 300 s on seed 7201, at `8c616b23` and at `60d64d47`, on two different machines. The cleaner read 14.4 GB and then 0.7, and the slowest input took 95 and then 40.
+
+## Whole runs
+
+One each of `bd01ce70`, with 3 to 7 s stolen. Every input was served, with no refusal or election, and every verdict is `FAILED`. `half-pass.toml` cannot pass, since it expects 750 handovers and its sky makes 400.
+
+| | Pause p50, p95, worst | Control p95 | Median above the floor | Slowest input | Hosts |
+|---|---|---|---|---|---|
+| `farm.toml` | 4.8, 7.4, 11.8 | 6.3 | 4.05 | 33 | 81.5 |
+| `full-station.toml` | 7.6, 13.6, 23.7 | 13.7 | 6.00 | 54 | 41.8 |
+| `half-pass.toml` | 4.7, 9.0, 15.5 | 7.5 | 5.44 | 53 | 237.5 |

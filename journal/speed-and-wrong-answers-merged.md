@@ -6,7 +6,7 @@
 |---|---|---|
 | Seed 30000000065 | An old bug, which two merges together drew for the first time | [T3260](bugs/t3260-displaced-process-takes-a-release.md), fixed |
 | O2660's four cases | The page now sends nothing to an app that is not its own, and the cases used such apps | [Their apps welcome the page](replaced-tests.md#o2660s-cases) |
-| O1720's control | Probably compilers on its cores | [Measured against the release](bugs/o1720-js-second-try-repeats-its-collections.md), and left as it is |
+| O1720's control | We blamed compilers on its cores, wrongly: it failed again in the second run, with none | [It timed the machine, and was replaced](replaced-tests.md#o1720s-control) |
 
 ## Fixed seeds are a weak gate
 Any change of timing draws every seed again. Five were seen to fail on some branch, and three of those then passed with no fix. Seeds 1522 and 52048 became O3200 and T3201.

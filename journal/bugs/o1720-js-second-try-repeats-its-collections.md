@@ -14,5 +14,4 @@ An app gets the fix only when it is built with the new SDK. An input that makes 
 ## Test
 `audit/cases/run O1720`.
 
-The control failed once in CI, while compilers shared its cores. It sets `turn_time` to 0.07 of an input that it has timed, so it fails if the machine then slows by half.
-With other shares, on a busy machine, `58693543` and `b21491ba` both passed at 0.05 and failed at 0.035, so the runtime had not changed. That the compilers caused it is inferred. The case is as it was.
+[Its control was replaced](../replaced-tests.md#o1720s-control).

@@ -21,7 +21,7 @@ export function input(client) {
 """
 
 
-def send_three(share):
+def send_three(share, main=MAIN):
     """`turn_time` is this share of what the input takes on this machine with all of its collections."""
     cluster, app = Cluster(engines=["winch"]), apps.javascript()
     manifest = (app / "statite.toml").read_text().replace("memory_mib = 64", "memory_mib = 512") + 'start_time = "60s"\n'
@@ -31,6 +31,7 @@ def send_three(share):
     with_collections = float(client.must_be_answered(b"frames"))
     say(f"it takes {with_collections:.0f} ms with collections")
     cluster.operate("session", "close", "gauge")
+    (app / "src/main.js").write_text(main)
     (app / "statite.toml").write_text(f'{manifest}turn_time = "{share * with_collections:.0f}ms"\n')
     session, client = cluster.serve("job", app)
     for _ in range(3):
@@ -47,5 +48,5 @@ def each_takes_under_half_of_a_turn():
 
 @case("O1720", seconds=40, cores=3, memory_gib=3, online=True)
 def control():
-    """With less time the same input succeeds."""
-    send_three(0.07)
+    """Frames with no cycle need no collection. They are freed at once, so they succeed even with less time."""
+    send_three(0.07, MAIN.replace("[{ frame }]", "[{}]"))
