@@ -370,5 +370,5 @@ The suspended session used to fail at its start. A page that is never served now
 It gave the input 0.07 of the time that it had taken with its collections. That time varies from 1,054 to 7,311 ms on one machine, while filling 192 MiB of fresh memory takes about 160 ms, and of used memory 65, with `58693543` as with later builds.
 So it failed whenever collections were quick, as in two runs of CI that allowed 74 and 93 ms. It was a test of the machine's speed. Why they were quick just then is not known.
 
-The control now leaves out the trigger: its frames have no cycle. It keeps the share and the demand, and the bug's own case is unchanged. **It no longer tests a second try in which one collection would take over half of the turn.**
-A control with a share of 0.15 was tried first, and in one run of three its sound inputs failed. That may be a bug between the two rules, and is not traced.
+The control now also times the filling. It has its old input, share and demand if that time fits in the limit with a quarter to spare, and otherwise the bug's own share of 0.4. **On such a machine it tests nothing that the bug's case does not.**
+Another model judged the old control wrong, and a first replacement, whose frames had no cycle, weaker. It asked for a limit that is set against the filling too, and has not seen this one. A share of 0.15 showed [O3261](bugs/o3261-second-try-fails-between-two-rules.md).
