@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Trace, Wanted};
-use statite_protocol::{Ancestor, Crew, HostId, MemberId, Progress, SessionId, SessionSpec, Term};
+use statite_protocol::{Ancestor, HostId, MemberId, Progress, SessionId, SessionSpec, Term};
 use statite_sky::ProcessId;
 
 use super::{Call, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey, done};
@@ -22,8 +22,7 @@ pub type WriteBase<'a> = &'a dyn Fn(SessionId, &mut dyn Write) -> io::Result<()>
 #[derive(Debug)]
 pub enum Liveness {
     /// It runs no turn unless an operator resumes it, and cannot once it is closed.
-    /// It comes with how far it has got, if that is known, and the crew whose history that is of.
-    Stopped(Option<Box<(Progress, Crew)>>),
+    Stopped(Option<Progress>),
     /// It is running, or will be again by itself.
     Alive(SessionSurvey),
     /// Hosts that may hold it do not answer, or none has heard of it.
@@ -43,7 +42,7 @@ impl Operator {
             spec.ancestors = ancestors.to_vec();
             operator.upload_base(spec, write_base)
         })?;
-        self.found(spec, Call::FoundFromBase).inspect(|spec| self.await_every_founders_disk(spec))
+        self.found(spec, Call::FoundFromBase)
     }
 
     fn upload_base(
@@ -100,18 +99,18 @@ impl Operator {
                 .filter_map(|(_, trace)| if let Trace::Retired(it) = trace { Some(it) } else { None })
         };
         // A tombstone records progress only if the close was committed.
-        if let Some(reached) = tombstones().find_map(|it| Some((it.progress.clone()?, it.crew.clone()))) {
-            return Liveness::Stopped(Some(reached.into()));
+        if let Some(progress) = tombstones().find_map(|tombstone| tombstone.progress.clone()) {
+            return Liveness::Stopped(Some(progress));
         }
         let surveyed = survey.get(session);
         if let Some(surveyed) = surveyed.clone().filter(SessionSurvey::may_run) {
             return Liveness::Alive(surveyed);
         }
-        if let Some(surveyed) = &surveyed
-            && let Some((_, Trace::Held { progress: Some(progress), confirmed: true, .. })) =
-                traces.iter().find(|(host, _)| *host == surveyed.processes()[0])
+        let best_informed = surveyed.as_ref().map(|it| it.processes()[0]);
+        if let Some((_, Trace::Held { progress: Some(progress), confirmed: true, .. })) =
+            traces.iter().find(|(host, _)| Some(*host) == best_informed)
         {
-            return Liveness::Stopped(Some((progress.clone(), surveyed.status().crew.clone()).into()));
+            return Liveness::Stopped(Some(progress.clone()));
         }
 
         // Any other answer may come from stale disks, while the session runs on hosts that those disks have no

@@ -37,10 +37,8 @@ impl Call {
             other => matches!(
                 other,
                 Self::HasBundle(_)
-                    | Self::CheckParts { .. }
                     | Self::GetBundle(_)
                     | Self::PutAssetPart(_)
-                    | Self::Names(_)
                     | Self::HostInfo
                     | Self::GetConfiguration
                     | Self::ConnectedStations

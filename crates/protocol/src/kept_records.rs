@@ -137,7 +137,6 @@ mod tests {
             site: None,
             is_settled: true,
             is_proven: true,
-            deleted_log: None,
         };
         Stored::Retired { session: spec().id(), tombstone: wire::encode(&tombstone) }
     }

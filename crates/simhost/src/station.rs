@@ -26,8 +26,6 @@ pub struct Release {
     pub rank: Rank,
     pub awaited: Vec<u32>,
     pub message: HostMessage,
-    /// See [`Shown::addressee`](statite_protocol::wire::Shown::addressee).
-    pub addressee: u64,
     pub word: Released,
 }
 
@@ -161,8 +159,7 @@ impl<P: Clone> SimulatedStation<P> {
         let mut released = Vec::new();
         if let Some(station) = &self.process {
             self.held.release(now, station, |&client, (session, from, rank, awaited), shown, word| {
-                let (addressee, message) = (shown.addressee(), shown.into());
-                released.push(Release { session, client, from, rank, awaited, message, addressee, word })
+                released.push(Release { session, client, from, rank, awaited, message: shown.into(), word })
             });
         }
         released

@@ -83,7 +83,6 @@ mod tests {
             term: Term(2),
             planned: true,
             excused: false,
-            cause: None,
             pause_ms: None,
             switch_ms: None,
             baseline_ms: None,

@@ -5,7 +5,6 @@ mod channel;
 mod checker;
 mod client;
 mod connector;
-mod cores_for_starts;
 mod headset;
 mod oracle;
 mod schedule;
@@ -13,5 +12,4 @@ mod session_clients;
 mod worker;
 
 pub(crate) use self::checker::{SharedChecker, check, check_on_disk_core};
-pub(crate) use self::cores_for_starts::CoresForStarts;
 pub(crate) use self::worker::{divide_sessions, offer};

@@ -2,13 +2,17 @@
 //!
 //! A census finds only the disks that are there. One that turns up after the confirmation may still show that the
 //! crew came back from old disks. Its members then give up their identities, so the session is recovered again,
-//! and that recovery waits for an operator. Each member stores the proof, since the disk that showed it may be lost.
-
-use std::collections::BTreeSet;
+//! and that recovery's census holds it for an operator.
 
 use super::Node;
 use crate::wire::PeerBody;
-use crate::{Crew, Evidence, HostId, SessionId, Time};
+use crate::{Crew, Evidence, HostId, SessionId, Term, Time};
+
+/// The host that last stopped a crew, and the recovery that the crew had then confirmed.
+pub(super) struct Contradiction {
+    by: HostId,
+    confirmed: Term,
+}
 
 impl Node {
     /// Call it whenever a message shows that `crew` is running.
@@ -45,10 +49,10 @@ impl Node {
         if !crew.serves_without(evidence) {
             return;
         }
-        let (others, ctx) = (crew.hosts(), &mut self.host.at(now, session));
-        replica.member.consensus.record_host_ahead(ctx, by);
+        self.contradictions.insert(session, Contradiction { by, confirmed: crew.confirmed });
         replica.is_contradicted = true;
         // Only the source may have heard of it.
+        let (others, ctx) = (crew.hosts(), &mut self.host.at(now, session));
         let me = ctx.host.id;
         for host in others.into_iter().filter(|&host| host != me && replica.source.is_some()) {
             ctx.send(host, PeerBody::Contradiction { by, evidence: Box::new(evidence.clone()) });
@@ -59,9 +63,9 @@ impl Node {
         }
     }
 
-    /// The next census must ask those hosts even if the sky does not list them, since they may know more.
-    pub(super) fn contradicted_by(&self, session: SessionId) -> BTreeSet<HostId> {
-        let joined = self.replicas.get(&session).map(|it| it.member.consensus.hosts_ahead());
-        joined.or_else(|| Some(self.newest_crew(session)?.hosts_ahead.clone())).unwrap_or_default()
+    /// The next census must ask that host even if the sky does not list it, or the crew would be confirmed again.
+    pub(super) fn contradicted_by(&self, session: SessionId) -> Option<HostId> {
+        let Contradiction { by, confirmed } = *self.contradictions.get(&session)?;
+        (self.newest_crew(session)?.confirmed == confirmed).then_some(by)
     }
 }

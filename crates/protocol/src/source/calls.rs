@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::ledger::OpenCall;
-use crate::senders::EarlierRequests;
-use crate::wire::{CallNews, Doubt, PeerBody};
+use crate::wire::{CallNews, PeerBody};
 use crate::{
     Action, BundleHash, CallOutcome, CallRequest, CallResult, Claim, Closure, Event, LONGEST_REQUEST, Ledger,
-    Note, Position, ProtocolVersion, Seq, Term, Time,
+    Note, Position, Seq, Term, Time,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
@@ -53,7 +52,6 @@ struct Inquiry {
 /// A source that holds its lease, in a session that may call.
 pub(super) struct Calling<'a, N> {
     pub term: Term,
-    pub version: ProtocolVersion,
     pub bundle: BundleHash,
     pub committed: &'a Ledger,
     /// Whether the stations have noted this call, and the entry that claims it. If not, they are asked to.
@@ -86,7 +84,7 @@ impl CallQueues {
                 _ if pending.is_ended => None,
                 Some((_, at)) if at.term == calling.term => pending.send(ctx, &mut calling, call, open, at),
                 _ if pending.is_claimed => None,
-                Some((claim, at)) => pending.take_over(ctx, &calling, open, claim, at.term, notes),
+                Some((claim, at)) => pending.take_over(ctx, calling.term, open, claim, at.term, notes),
                 None if call <= ledger.calls.last_lost => Some(CallOutcome::Unknown(
                     "a call with its number may have been sent before the session went back to older disks"
                         .into(),
@@ -99,7 +97,7 @@ impl CallQueues {
                 }
                 None if behind.is_some() => None,
                 None => {
-                    notes.push(pending.claim(ctx, &calling, call, open, EarlierRequests::default()));
+                    notes.push(pending.claim(ctx, calling.term, call, open, false, Duration::ZERO));
                     None
                 }
             };
@@ -141,14 +139,15 @@ impl Pending {
     fn claim(
         &mut self,
         ctx: &mut Context,
-        calling: &Calling<impl Sized>,
+        term: Term,
         call: Seq,
         open: &OpenCall,
-        earlier: EarlierRequests,
+        is_repeat: bool,
+        wait: Duration,
     ) -> Note {
         let (now, is_keyed) = (ctx.now, ctx.host.keyed_services.contains(&open.call.service));
-        let claim = Claim { call, host: ctx.host.id, is_keyed, is_repeat: earlier.doubt.is_some() };
-        ctx.senders().begin(now, calling.term, calling.version, claim, earlier);
+        let claim = Claim { call, host: ctx.host.id, is_keyed, is_repeat };
+        ctx.senders().begin(now, term, claim, wait);
         self.is_claimed = true;
         Note::Sending(claim.into())
     }
@@ -197,22 +196,22 @@ impl Pending {
     fn take_over(
         &mut self,
         ctx: &mut Context,
-        calling: &Calling<impl Sized>,
+        term: Term,
         open: &OpenCall,
         claim: Claim,
         claimed_in: Term,
         notes: &mut Vec<Note>,
     ) -> Option<CallOutcome> {
-        let (doubt, wait) = match self.ask(ctx, claim, claimed_in) {
+        let (is_repeat, wait) = match self.ask(ctx, claim, claimed_in) {
             CallNews::Running => return None,
             CallNews::Ended(outcome) => return Some(outcome),
-            CallNews::Released { may_have_arrived, wait, doubt } => (may_have_arrived.then_some(doubt), wait),
-            CallNews::Forgotten => (Some(Doubt::default()), Duration::ZERO),
+            CallNews::Released { may_have_arrived, wait } => (may_have_arrived, wait),
+            CallNews::Forgotten => (true, Duration::ZERO),
         };
-        if doubt.is_some() && !(claim.is_keyed && ctx.host.keyed_services.contains(&open.call.service)) {
+        if is_repeat && !(claim.is_keyed && ctx.host.keyed_services.contains(&open.call.service)) {
             return Some(sender_is_lost());
         }
-        notes.push(self.claim(ctx, calling, claim.call, open, EarlierRequests { doubt, wait }));
+        notes.push(self.claim(ctx, term, claim.call, open, is_repeat, wait));
         None
     }
 

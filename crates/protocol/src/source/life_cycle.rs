@@ -381,8 +381,7 @@ impl LifeCycle {
         !self.is_suspended() && self.is_otherwise_open()
     }
 
-    /// Whether it would be open for turns but for a suspension.
-    pub fn is_otherwise_open(&self) -> bool {
+    fn is_otherwise_open(&self) -> bool {
         let is_owner = self.ownership.tenure == Tenure::Current && !self.is_closed_since();
         is_owner && self.confirmation.is_none() && self.closure == Closure::Open
     }

@@ -419,12 +419,10 @@ impl Outbound {
             } else {
                 self.on_sent_again(now, number);
             }
-            run.push(payload);
+            run.push(Bytes::copy_from_slice(payload));
             run_bytes += bytes;
         }
-        // They share one buffer, so that neither they nor their clones are allocated one by one.
-        let mut joined = (!run.is_empty()).then(|| Bytes::from(run.concat()))?;
-        Some((first, run.iter().map(|item| joined.split_to(item.len())).collect()))
+        (!run.is_empty()).then_some((first, run))
     }
 
     fn on_sent_again(&mut self, now: Time, number: Seq) {

@@ -2,7 +2,8 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::Path;
+use std::sync::Arc;
 
 use statite_protocol::{Rank, SessionId, StationRecord};
 
@@ -13,11 +14,13 @@ use crate::error::{StationError, at};
 
 const BLANK_PAGE: [u8; 4096] = [0; 4096];
 
+/// A clone stands for what had been appended when it was made, which another thread can then sync.
+#[derive(Clone)]
 pub(crate) struct RecordFile {
     pub number: u64,
     pub length: u64,
-    path: PathBuf,
-    file: File,
+    path: Arc<Path>,
+    file: Arc<File>,
 }
 
 impl RecordFile {
@@ -45,7 +48,7 @@ impl RecordFile {
         prepare().map_err(at(&spare))?;
         fs::rename(&spare, &path).map_err(at(&path))?;
         directory.sync()?;
-        Ok(Self { number, length: HEADER_BYTES as u64, path, file })
+        Ok(Self { number, length: HEADER_BYTES as u64, path: path.into(), file: file.into() })
     }
 
     /// A later file must have every session's record, and be synced. Deleting this one would stall the disk, and a sync
