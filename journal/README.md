@@ -18,6 +18,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [TLS at stations](tls-at-stations.md) | They serve it themselves, and a renewal that is wrong changes nothing |
 | [Marks on the way](marks-on-the-way.md) | Outputs go down with their note, and wait at the station. Early notes hide the stations' syncs, at the second attempt |
 | [The stages of an input](stages-of-an-input.md) | Where the median's 5 ms went. Only the stations' sync was large, and two ticks together stay |
+| [A station's tick](a-stations-tick.md) | One thread reads, syncs and vouches once a millisecond, and less often where cores are short. That halved a station's cost |
 | [The link between stations](the-link-between-stations.md) | They find each other through the hosts, and write their records over an earlier file |
 | [Endings at stations](endings-at-stations.md) | Stations record names, closes, owners and saves, which no old disk can undo |
 | [A station that has lost its record](whole-records.md) | It has no say until a source has refilled it, and stations copy each other's records |
@@ -49,10 +50,12 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [What outlasts a lost log](what-outlasts-a-lost-log.md) | Stations record the last rejection, the last call, barred clients and tracks' numbers |
 | [Reading before counting](reading-before-counting.md) | After a restart, a disk counts only once its base has been read |
 | [Restarts and old disks](restarts-and-old-disks.md) | A restarted host is no witness to the configuration until it has heard from others |
-| [Names and closes on hosts](names-and-closes-on-hosts.md) | A design for keeping closes and names when stations go back. It is not built |
+| [Names and closes on hosts](names-and-closes-on-hosts.md) | Hosts outside a crew keep its name and remember its forced close, in case the stations go back. Copies of tombstones failed |
+| [Checking seeded copies](checking-seeded-copies.md) | The source logs digests of its whole state, in parts, whenever the voters have changed |
 | [One account](one-account.md) | A close, a save and a restore read one list of what has left a session, and one of what it owes |
 | [One path and three answers](one-path-and-three-answers.md) | A command for many sessions runs the single one, and a lookup can answer that it does not know |
 | [True results](true-results.md) | The ledger alone says which calls and jobs are open, and no answer is believed that a running request could explain |
+| [What a move must carry](what-a-move-must-carry.md) | A successor is told what it used to guess, and the guess stays only for faults |
 | [Finding a secret](finding-a-secret.md) | One decoder finds a secret's spellings in an answer |
 
 ## Crews and placement
@@ -64,6 +67,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Windows from element sets](real-windows.md) | Sites lie on the WGS 84 ellipsoid. On a sphere, windows were out by more than a fence's margin |
 | [How a member joins](joining.md) | Its log starts near the present, and it pulls a base that is cut afterwards |
 | [Seeding early](early-seeding.md) | A host that will be wanted soon is seeded as a learner |
+| [Staggering changes of crew](staggering-crews.md) | Each session waits for its own share of the time to spare, before it seeds or swaps a member. With what one fence is made of |
 | [When a learner replaces a voter](swapping-in-a-learner.md) | Once its copy has caught up, and not as soon as it has a base |
 | [What the third voter does](third-voter.md) | It replays. Logging alone saved 2 to 5% of the cost and added 2 ms to the pause |
 | [Slow successors](slow-successors.md) | A copy replays, or fetches changed pages if its measured speed says that they would be sooner |
@@ -116,6 +120,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The log store](log-store.md) | One write-ahead log for all of a host's sessions, in files that are written ahead, with direct I/O |
 | [One sync for each commit](one-sync.md) | A stamp in each sector tells a torn frame from a damaged one |
 | [Carrying less](carrying-less.md) | The cleaner leaves entries that are about to be trimmed. No saving has been shown yet |
+| [Stalls with no fault](stalls-with-no-fault.md) | The long ones are the shared disk's. The cleaner no longer reads pooled segments, or carries on a host that is setting |
 | [A full log disk](full-disks.md) | Eight segments are kept in reserve, and writes that free space go first |
 | [Entries that become unreadable](rotten-entries.md) | They stay as a marked gap until a later base lets the log be trimmed |
 | [The disk that a copy needs](disk-per-copy.md) | A busy host saves a base once its log has grown by half the state |
@@ -149,6 +154,9 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | Decision | Outcome |
 |---|---|
 | [What the farm's slowest inputs are made of](the-farms-tail.md) | The shared disk, a saturated live thread and the machine's host. Two remedies were reverted |
+| [Speed against `58693543`](speed-against-58693543.md) | Three pairs each of the farm and the plane pass: cheaper stations, and no shorter pause. Each change by itself |
+| [Merging the work on speed](speed-and-wrong-answers-merged.md) | What CI found, why fixed seeds are a weak gate, and thin link-time optimisation |
+| [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The 150 and the 600 with stations: threads mostly wake, send and wait |
 | [Where the time goes](where-the-time-goes.md) | Processor time, waiting and the phases of a handover, beside their limits, at the largest size of one machine |
 | [Details moved from the manual](details-moved-from-the-manual.md) | Tuning that the pages for apps' authors used to describe |
 | [What the fixes cost](cost-of-the-fixes.md) | About 9 ms more latency on the farm, and a longer pause |
@@ -173,12 +181,15 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The reference app](reference-app.md) | Every turn's output carries its host calls' results, so divergence is checked from outside |
 | [Faults on real processes](lab.md) | The production host is held still at a phase while the lab strikes |
 | [Link emulation](link-emulation.md) | A relay on loopback, which needs no root and which hosts cannot bypass |
+| [A fleet's relay](a-fleets-relay.md) | It works on a beat and goes first, and the plan counts stations. On one machine it still polls |
 | [The lab's own cost](lab-cost.md) | Its threads are counted by client batches: four for the farm in place of ten |
 | [One run on many machines](fleet.md) | The first machine aims each fault, and every machine carries out its part |
 | [The labs of a fleet](labs.md) | They share one secret, authenticate all that they exchange, and can rejoin a run |
 | [Running the 600 sessions](fleet-600.md) | One run on 216 machines served every input safely, and missed the limits on the pause, on catching up and on refusals |
 | [One cell for each machine](cell-per-machine.md) | Each machine is a cluster of one cell, and machines share only the links and their bookings |
 | [The app's half of the cost](the-apps-half.md) | NaNs are checked only where they show, small loops are unrolled, and long sums stay in registers |
+| [What a replay costs](what-a-replay-costs.md) | Four fifths of it is the app's own code. Nothing that keeps three copies saves much |
+| [A cheaper live thread](a-cheaper-live-thread.md) | A late thread keeps to our own packets, and code is mapped in huge pages. The rest is paid for each entry |
 | [Cheaper bases](cheaper-bases.md) | Used memory serves the next base, packets gather, and a base whose donor is lost is resumed |
 | [What a sync asks of the disk](requests-of-a-sync.md) | A log makes one write and a station two. The metadata is the file system's own |
 | [What bases add to the tail](bases-and-the-tail.md) | A fresh huge page can hold a core for 5 ms, so bases take small ones where that is so |

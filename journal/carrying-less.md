@@ -26,7 +26,7 @@ Reclaiming segments out of order would carry less still, but a trim could then b
 | `b49e69e8`, and the limit falls after five minutes, not one | 1,144 | 574 | 668 | 45 |
 
 The last run reclaimed 436 segments, and carried no more than 16 KiB from any. About 330 MiB of each row's reading is the scrubbing. The rest of the last row's must be pooled files, which are read to check their [stamps](one-sync.md).
-The five minutes are meant for a host whose two sites set 100 s apart. That change has not been merged.
+The five minutes are meant for a host whose two sites set 100 s apart. That change [came later](stalls-with-no-fault.md#what-the-cleaner-asked-of-the-disk).
 
 **My wrong guess was that the cleaner's 11% was carrying.** Carries are the writer's bytes. The cleaner's are new files being filled, and in the first row they had fallen to 106 MiB between 300 and 400 s. The other runs were too short or too disturbed to show where they settle.
 

@@ -326,4 +326,49 @@ By reading, a host counts only once a neighbour has answered it, and a command d
 ## K2745's case
 
 It came in as expected to fail, but shows its bug only if a gap between late inputs happens to pass 2 s. In one run of CI none did in nine tries, which failed that run, although the checker's mistake is still there.
-A unit test now gives the checker that history, and is expected to fail in every run. The case keeps its demand, and is advisory until the bug is fixed. Nobody else has checked this change.
+A unit test now gives the checker that history, and is expected to fail in every run. The case keeps its demand, and was advisory until the bug was fixed. [Another model has checked this](checks/k2745s-case.md).
+
+## The checkers of promises 10 and 13
+
+The fixes of [K2745](bugs/k2745-refused-client-is-called-untold.md) and [K2746](bugs/k2746-early-successor-is-called-late.md) each remove a wrong verdict. Both cases gate CI now, with their demands unchanged.
+K2745's unit test has the same history, and says that the record would show a reopening. Other tests only fill in the two new fields, with the values that keep the old rules. [Another model has checked them](checks/k2745-and-k2746-replaced.md).
+
+## Tests that needed a bug for their set-up
+
+Another model read the first three rows' changes, and found them as strict.
+
+| Test | Change |
+|---|---|
+| `nor_does_a_wrong_follower_that_has_seeded_the_source` | It had a damaged donor seed a member unnoticed, which was O2774. Two stories replace it. If the donor's base is damaged too, the session must stop and keep the one right state, as before. If not, both wrong copies must be mended |
+| The cases of `save_hides_a_divergence`, and `the_operator_is_told_why_and_what_to_do` | They stopped a session by way of O2774 or T1635. The bit now flips before the source seeds a spare, which leaves one voter against two with a common past, as before. Their demands are unchanged |
+| `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it` | It demanded an operator's word after a failed forced close, which was T3060. It now demands service without one |
+| `a_member_remembers_which_host_has_contradicted_its_crew` | The function that it calls returns a set, and it demands the same one host |
+
+## O2922's case
+
+It demanded that the one last turn come after the restored session's input, which would have meant none at the first close. It now demands exactly one, at the first close, and that `restore` says so. The control's order is unchanged, and its restore must not say so. Nobody else has checked this change.
+
+## The simulator's tracks
+
+Its oracle numbered a client's transient outputs from 1 again after each removal, which was O2921. Once `Note::KeepTracks` is logged it now demands that they go on, so that each number has one value. Nobody else has checked this change.
+
+## The headset page's tests
+
+Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. They are now ordinary tests in `notices.test.js`, with the same faults. Each also takes the way on that the page offers, or checks the count that it shows. In O2806's the technician leaves the page in place of closing it, so that it can return.
+
+## The station's small directory
+
+`the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.
+
+## O2660's cases
+
+They opened the page on apps that are not the reference app, to which it now sends nothing (O2808). Their apps now welcome a client as that one does, and the demands are unchanged.
+The suspended session used to fail at its start. A page that is never served now has no waiting inputs, so that would have tested nothing. It now fails on the page's inputs, and the set-up waits until more are waiting. The released binary fails both cases with the API's tokens, and passes both controls. It now fails the second because the page is refused, where it used to run the stray inputs. Another model read the change, and found the demands as they were.
+
+## O1720's control
+
+It gave the input 0.07 of the time that it had taken with its collections. That time varies from 1,054 to 7,311 ms on one machine, while filling 192 MiB of fresh memory takes about 160 ms, and of used memory 65, with `58693543` as with later builds.
+So it failed whenever collections were quick, as in two runs of CI that allowed 74 and 93 ms. It was a test of the machine's speed. Why they were quick just then is not known.
+
+The control now also times the filling. It has its old input, share and demand if that time fits in the limit with a quarter to spare, and otherwise the bug's own share of 0.4. **On such a machine it tests nothing that the bug's case does not.**
+Another model judged the old control wrong, and a first replacement, whose frames had no cycle, weaker. It asked for a limit that is set against the filling too, and has not seen this one. A share of 0.15 showed [O3261](bugs/o3261-second-try-fails-between-two-rules.md).

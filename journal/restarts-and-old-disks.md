@@ -35,7 +35,6 @@ The doubt travels in the messages that a host with a lost disk already sent, so 
 
 ## What is left
 - Half of the hosts start on *empty* disks, every host that knew them is silent, and the stations are put back. That looks like their first start.
-- A silent host is revoked, and the others restart *again*. They no longer wait for it.
 - A host that was given up may return with a confirmed change. Of that and the later one, the higher number stays.
 - A revocation does not wait, since revocations merge. If old disks have forgotten the retirement of the key that signs it, it is dropped when they hear of that.
 - The model has no configuration, so the rule has unit tests in `cluster/src/quorum.rs`, and cases.

@@ -83,7 +83,7 @@ The run in which the relay fell behind may also be the price of more packets. An
 ## Stations that sync less often
 
 A station now has 1.7 ms to spare. Starting its syncs at least 1.3 ms apart halved their number, and took a quarter off its cost and off the disk's writes. The half pass's median fell by 0.2, and its p99 by 2.4.
-But the farm's p90 rose by 0.4 in one of two comparisons, and a session with no early notes would wait for up to 1.3 ms more. It should apply only to early marks, which needs a new kind of request, and whole runs to judge the pause. **It was not kept, and is the next thing to try.**
+But the farm's p90 rose by 0.4 in one of two comparisons, and a session with no early notes would wait for up to 1.3 ms more. It should apply only to early marks, which needs a new kind of request, and whole runs to judge the pause. It was not kept then. [A station's tick](a-stations-tick.md) has what was.
 
 ## Many small sessions
 

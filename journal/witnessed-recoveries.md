@@ -34,7 +34,7 @@ With two old stations the rule held in 7.3 million states with two turns, and in
 No input waits longer. A restarted station is sent one refill for each session, a heartbeat later than before, and no early marks are offered until then.
 
 ## Noticed and left alone
-- A host whose data a failed forced close has deleted counts as an empty disk, and so does one that holds a history which an operator gave up.
+- A host that holds a history which an operator gave up counts as an empty disk.
 - So does a third founder that has synced nothing yet, and an emptied voter that has rejoined and not caught up. A power cut of hosts and a station at that moment asks for the word although it harms no disk itself.
   The other two disks are byte for byte those of R1560, so only a creation that waited for all three founders could avoid the first.
 - Two hosts' undamaged old disks, with every station that noted more put back, still look like a plain power cut.

@@ -20,14 +20,20 @@ export function parse(payload) {
     if (payload.length < HEAD_BYTES)
         return undefined;
     const view = new DataView(payload.buffer, payload.byteOffset, payload.length);
+    const bodyAt = HEAD_BYTES + view.getUint8(1) * READING_BYTES;
+    if (!(view.getUint8(0) in Kind) || view.getUint16(2) !== 0 || payload.length < bodyAt)
+        return undefined;
     return {
         kind: view.getUint8(0),
         client: view.getUint32(4, true),
         turn: Number(view.getBigUint64(8, true)),
         number: Number(view.getBigUint64(16, true)),
         digest: view.getBigUint64(24, true).toString(16).padStart(16, "0"),
-        body: payload.subarray(HEAD_BYTES + view.getUint8(1) * READING_BYTES),
+        body: payload.subarray(bodyAt),
     };
+}
+export function isGreeting(output, client) {
+    return output.kind === Kind.Overlay || (output.kind === Kind.Welcome && output.client === client);
 }
 export function shared(note, body = []) {
     const input = new Uint8Array(SHARE_PREFIX.length + 1 + body.length);

@@ -1,11 +1,14 @@
 import { Session, holderOf, tokenBytes } from "./client.js";
-import { Kind, Note, parse, shared, telemetry } from "./maintenance.js";
+import { Kind, Note, isGreeting, parse, shared, telemetry } from "./maintenance.js";
 import { LatencyChart, element, log, setStatus, write } from "./panel.js";
 const TELEMETRY_MS = 10;
 const PRESENCE_MS = 50;
 const WATCHED_MS = 3000;
 const CAMERA_BACKLOG = 50;
 const MOST_WAITING = 5000;
+const FROZEN_MS = 3000;
+const ENDS_OF_A_POSITION = ["expired", "fell_behind", "out_of_step"];
+const AFRESH_KEY = "statite afresh";
 const address = new URLSearchParams(location.hash.slice(1));
 const token = address.get("token");
 const isExpert = address.get("role") === "expert";
@@ -14,16 +17,31 @@ class Headset {
     painter = new Worker("painter.js", { type: "module" });
     chart = new LatencyChart(element("chart"));
     sentAt = new Map();
-    counts = { saved: 0, outputs: 0, turns: 0, moves: 0 };
+    counts = { saved: 0, outputs: 0, turns: 0, moves: 0, dropped: 0 };
     client;
     host;
     connected = true;
-    isOutOfStep = false;
+    keepsPosition = true;
+    knowsApp;
+    joinedAfter = 0;
+    lastInput;
+    isServed = false;
     expertSeenAt = -Infinity;
+    frameAt = Infinity;
     constructor(token) {
         const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
-        this.session = new Session(url, token, this.handlers(), takePosition(token));
-        addEventListener("pagehide", () => this.isOutOfStep || keepPosition(token, this.session), { once: true });
+        const [kept, afresh] = [takePosition(token), sessionStorage.getItem(AFRESH_KEY) === token];
+        sessionStorage.removeItem(AFRESH_KEY);
+        const position = afresh ? undefined : kept;
+        this.session = new Session(url, token, this.handlers(), position, { afresh });
+        [this.counts.saved, this.counts.outputs] = [position?.acknowledged ?? 0, position?.outputs ?? 0];
+        this.lastInput = this.counts.saved + this.session.pending;
+        this.knowsApp = this.lastInput > 0;
+        element("afresh").onclick = () => {
+            sessionStorage.setItem(AFRESH_KEY, token);
+            location.reload();
+        };
+        addEventListener("pagehide", () => this.keepsPosition && keepPosition(token, this.session), { once: true });
         addEventListener("pageshow", (event) => event.persisted && location.reload());
         if (isExpert) {
             setInterval(() => this.send(shared(Note.Presence)), PRESENCE_MS);
@@ -34,9 +52,12 @@ class Headset {
         }
         setInterval(() => {
             this.chart.draw(performance.now());
-            write("pending", this.session.pending);
+            write("pending", this.session.isClosed ? 0 : this.session.pending);
             for (const [id, count] of Object.entries(this.counts))
                 write(id, count);
+            element("drops").hidden = this.counts.dropped === 0;
+            if (this.isServed)
+                this.showService();
         }, 200);
         const view = element("view").transferControlToOffscreen();
         this.paint({ type: "start", view, hasCamera: !isExpert }, [view]);
@@ -56,7 +77,12 @@ class Headset {
                 write("where", `${site} · session ${session.slice(0, 8)} · client ${client}`);
             },
             moved: (host, term) => this.onMoved(host, term),
-            serving: () => setStatus("good", "Live"),
+            joinedAfresh: ({ acknowledged, outputs, missed }) => {
+                [this.counts.saved, this.lastInput, this.counts.outputs] = [acknowledged, acknowledged, outputs];
+                this.joinedAfter = missed ? acknowledged : 0;
+                log(missed ? `Joined afresh, without the outputs after number ${missed.after}` : "Joined afresh");
+            },
+            serving: () => this.showService(),
             acknowledged: (through) => (this.counts.saved = through),
             inputFailed: (input, message) => log(`Input ${input} failed: ${message}`),
             output: (number, payload) => {
@@ -64,24 +90,64 @@ class Headset {
                 const output = parse(payload);
                 if (output)
                     this.onOutput(output);
+                else if (!this.knowsApp)
+                    this.leaveOtherApp();
             },
-            congested: (congested) => (congested ? setStatus("waiting", "Congested") : setStatus("good", "Live")),
-            refused: ({ reason, message, saved_through, can_reopen }) => {
-                this.isOutOfStep = reason === "out_of_step";
-                const reopens = reason === "suspended" ? "An operator can resume it." : "It will reopen by itself.";
-                const outlook = can_reopen ? reopens : "It cannot reopen for this client.";
-                const detail = `Refused: ${message}. Inputs are known to be saved through number ${saved_through}. ${outlook}`;
-                setStatus(can_reopen ? "waiting" : "bad", "Refused", detail);
-                log(`Refused: ${message}`);
-            },
+            congested: (congested) => (congested ? this.showOutage("waiting", "Congested") : this.showService()),
+            refused: (refusal) => this.onRefused(refusal),
             disconnected: () => {
                 if (this.connected)
                     log("Terminal lost");
                 this.connected = false;
-                setStatus("waiting", "Reconnecting", "The terminal is not answering. Inputs are kept until it is back.");
+                const kept = `Up to ${MOST_WAITING.toLocaleString("en")} inputs are kept until it is back.`;
+                this.showOutage("waiting", "Reconnecting", `The terminal is not answering. ${kept}`);
             },
-            failed: (_, message) => setStatus("bad", "Failed", `The terminal turned this page away: ${message}.`),
+            failed: (_, message) => this.askForToken(`The terminal turned this page away: ${message}.`),
         };
+    }
+    showService() {
+        this.isServed = true;
+        if (!this.knowsApp) {
+            setStatus("waiting", "Waiting", "The app has not greeted this page. It works only with the maintenance app.");
+        }
+        else if (performance.now() - this.frameAt > FROZEN_MS) {
+            setStatus("waiting", "No picture", "The technician's camera has stopped. This picture is old.");
+        }
+        else {
+            setStatus("good", "Live");
+        }
+    }
+    showOutage(tone, text, detail) {
+        this.isServed = false;
+        setStatus(tone, text, detail);
+    }
+    onRefused({ reason, message, saved_through, can_reopen }) {
+        const sentences = [`Refused: ${message}.`];
+        if (reason === "out_of_step") {
+            this.keepsPosition = false;
+            sentences.push("It cannot reopen while another tab or device has this client. Close that and reload, or else join afresh.");
+        }
+        else {
+            const reopens = reason === "suspended" ? "An operator can resume it." : "It will reopen by itself.";
+            const ends = ENDS_OF_A_POSITION.includes(reason)
+                ? "You can join afresh, without the outputs that you have missed."
+                : "It cannot reopen for this client.";
+            sentences.push(`Inputs are known to be saved through number ${saved_through}.`, can_reopen ? reopens : ends);
+            this.counts.saved = saved_through;
+            if (!can_reopen)
+                this.counts.dropped += Math.max(0, this.lastInput - saved_through);
+        }
+        element("afresh").hidden = !ENDS_OF_A_POSITION.includes(reason);
+        this.showOutage(can_reopen ? "waiting" : "bad", "Refused", sentences.join(" "));
+        log(`Refused: ${message}`);
+    }
+    leaveOtherApp() {
+        this.session.close();
+        this.askForToken("This token is for a session of another app than the maintenance app. Nothing was sent to it.");
+    }
+    askForToken(why) {
+        this.showOutage("bad", "Failed", why);
+        element("join").classList.add("again");
     }
     onMoved(host, term) {
         if (this.host === undefined) {
@@ -97,15 +163,17 @@ class Headset {
         write("term", `term ${term}`);
     }
     onOutput(output) {
+        this.knowsApp ||= isGreeting(output, this.client);
         this.counts.turns = output.turn;
         if (output.kind === Kind.Overlay)
             this.paint({ type: "overlay", overlay: output });
         if (output.kind === Kind.Shared)
             this.onNote(output.body[0], output.body.subarray(1));
         const isReceipt = (output.kind === Kind.Receipt || output.kind === Kind.Shared) && output.client === this.client;
-        const sentAt = this.sentAt.get(output.number);
+        const input = this.joinedAfter + output.number;
+        const sentAt = this.sentAt.get(input);
         if (isReceipt && sentAt !== undefined) {
-            this.sentAt.delete(output.number);
+            this.sentAt.delete(input);
             this.chart.add(performance.now() - sentAt);
         }
     }
@@ -120,15 +188,18 @@ class Headset {
             this.expertSeenAt = performance.now();
         }
         else if (note === Note.Frame && isExpert) {
+            this.frameAt = performance.now();
             this.paint({ type: "frame", jpeg: body });
         }
     }
     send(payload) {
-        if (this.session.isClosed || this.session.pending >= MOST_WAITING)
+        if (this.session.isClosed || !this.knowsApp)
             return;
-        const number = this.session.send(payload);
-        if (number !== undefined)
-            this.sentAt.set(number, performance.now());
+        const number = this.session.pending < MOST_WAITING ? this.session.send(payload) : undefined;
+        if (number === undefined)
+            this.counts.dropped++;
+        else
+            this.sentAt.set((this.lastInput = number), performance.now());
     }
     sendFrame(jpeg) {
         if (this.session.pending > CAMERA_BACKLOG)
@@ -175,10 +246,8 @@ if (token) {
     write("role", isExpert ? "Remote expert" : "Technician's headset");
     new Headset(token);
 }
-else {
-    element("join").onsubmit = (submit) => {
-        submit.preventDefault();
-        const role = submit.submitter.value;
-        location.hash = String(new URLSearchParams({ role, token: element("token").value.trim() }));
-    };
-}
+element("join").onsubmit = (submit) => {
+    submit.preventDefault();
+    const role = submit.submitter.value;
+    location.hash = String(new URLSearchParams({ role, token: element("token").value.trim() }));
+};

@@ -8,6 +8,8 @@ export function write(id, value) {
     element(id).textContent = typeof value === "number" ? value.toLocaleString("en") : value;
 }
 export function setStatus(tone, text, detail = "") {
+    if (element("status").textContent === text && element("notice").textContent === detail)
+        return;
     element("status").dataset.tone = tone;
     write("status", text);
     write("notice", detail);

@@ -33,17 +33,25 @@ export enum Note {
   Pointer = 3,
 }
 
+/** Returns `undefined` for what cannot be from this app. */
 export function parse(payload: Uint8Array): Output | undefined {
   if (payload.length < HEAD_BYTES) return undefined;
   const view = new DataView(payload.buffer, payload.byteOffset, payload.length);
+  const bodyAt = HEAD_BYTES + view.getUint8(1) * READING_BYTES;
+  if (!(view.getUint8(0) in Kind) || view.getUint16(2) !== 0 || payload.length < bodyAt) return undefined;
   return {
     kind: view.getUint8(0),
     client: view.getUint32(4, true),
     turn: Number(view.getBigUint64(8, true)),
     number: Number(view.getBigUint64(16, true)),
     digest: view.getBigUint64(24, true).toString(16).padStart(16, "0"),
-    body: payload.subarray(HEAD_BYTES + view.getUint8(1) * READING_BYTES),
+    body: payload.subarray(bodyAt),
   };
+}
+
+/** The app welcomes a client that joins. One that had joined before has only the overlays to know it by. */
+export function isGreeting(output: Output, client: number | undefined): boolean {
+  return output.kind === Kind.Overlay || (output.kind === Kind.Welcome && output.client === client);
 }
 
 /** An input that the app passes on to every client. */

@@ -15,6 +15,8 @@ export function write(id: string, value: string | number): void {
 }
 
 export function setStatus(tone: Tone, text: string, detail = ""): void {
+  // A screen reader announces both whenever they are written.
+  if (element("status").textContent === text && element("notice").textContent === detail) return;
   element("status").dataset.tone = tone;
   write("status", text);
   write("notice", detail);

@@ -23,3 +23,15 @@ export async function launch(t) {
 export const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 export const screenshot = (page, name, options) =>
   page.screenshot({ path: join(ROOT, "target/screenshots", `${name}.png`), ...options });
+
+export async function open(context, address) {
+  const page = await context.newPage();
+  await page.goto(address);
+  return page;
+}
+
+export async function openAndBeServed(context, address) {
+  const page = await open(context, address);
+  await shows(page, "#saved", /^[1-9]/);
+  return page;
+}

@@ -1,11 +1,20 @@
-Open. **H3042: under a moving sky, a true bare 409 from a service that honours keys never reaches the app, and no later call to that service is sent.** After 420 s and three planned handovers, the server had been asked 103 times, and the next call was still waiting. Under a still sky the app has its answer after 302 s. A call with a deadline ends as unknown instead.
+Fixed. **H3042: under a moving sky, a true bare 409 from a service that honours keys never reached the app, and no later call to that service was sent.**
 
-- **Promise.** A bare 409 or 423 is given to the app after 5 minutes ([conflicts](../../docs/outside-service.md#conflicts)), and a planned handover changes nothing for a call ([services](../../docs/services.md#results)).
-- **Trigger.** No fault. The service has `honours_keys = true` and the default `retrying_gateway`, and answers a call that has no deadline with 409. The session moves at least once in every 5 minutes, as it does under satellites.
-- **Cause.** Each source has its own `Attempts` for a call. `CallNews::Released` passes on only that a request may have arrived, and a wait. So `Senders::begin` starts the 5 minutes again, and the new source's first 409 is news in `learn_from`, which starts them once more. For effects the fence carries the doubt's age and the status.
-- **The fix of [O924](o924-applied-effect-gets-a-false-answer.md) made it common.** `58693543` gives the app the 409 at once. By reading, it has the same restart, but only after an answer has been lost. The cure, `retrying_gateway = false`, is refused until the cluster has been raised to version 7.
-- **Suggested fix.** Have `Released` carry the doubt's age and the status that was heard, and begin the next sender with those, as `Attempts::on_fence` does. That needs version 7. Until then, the known issues and the changelog should say that such calls need a deadline or the setting.
+Found by a model, by reading and then on real processes. After 420 s and three planned handovers, the server had been asked 103 times. Under a still sky the app had its answer after 302 s.
 
-Found by a model, by reading and then on real processes. [The script](../checks/h3042-handovers-renew-the-doubt-of-a-conflict.txt) takes 7 minutes, so it is not among the cases. Its control has a still sky.
+## Cause
+Each source has its own `Attempts` for a call. `CallNews::Released` passed on only that a request may have arrived, and a wait. So the next sender started the 5 minutes again, and its first 409 was news, which started them once more.
+The fix of [O924](o924-applied-effect-gets-a-false-answer.md) made it common, since every first conflict now starts the doubt.
+
+## Fix
+`Released` carries a `Doubt`: its age, and the status that has been counted. The next sender begins with both, so a move changes nothing. The default `Doubt` is one that began just now, which is what a lost sender leaves.
+
+Sending the whole `CallState`, as a fence does for effects, was the first plan. Its status is that of the last attempt, so one refused connection before a move would have renewed the doubt.
+
+## Cost
+A few bytes, and version 7. Until the raise, each move still renews the wait, as the changelog says.
+
+## Tests
+The stories `moves_neither_renew_nor_shorten_the_doubt_of_a_conflict` and `a_lost_sender_renews_the_doubt_of_a_conflict`. [The script](../checks/h3042-handovers-renew-the-doubt-of-a-conflict.txt) for real processes takes 7 minutes, so it is not among the cases.
 
     cp journal/checks/h3042-*.txt audit/cases/effects/doubt_is_renewed.py && audit/cases/run H3042

@@ -13,10 +13,9 @@ One emptied station beside one that was put back did the same, since the old rec
 After a start, a station has each record *in doubt*, and its notes count for nothing. The doubt ends when a source has heard from a station that has none, or when no station's record is lost.
 Otherwise the session is `unconfirmed` until an operator gives `resume --accept-loss`, `add-stations --disks-are-current` or `revoke station --discard-records`.
 
-Keeping a forced close on the hosts that answer was considered. They may all be out of range when the crew returns, so it would only have narrowed the bug.
-
 ## Limit
-If every station is put back to before the close, nobody who answers can tell that from a power cut.
+If every station is put back to before the close, they cannot tell that from a power cut. So the hosts over the site remember the forced closes that stations list, and [tell a station that has restarted](../names-and-closes-on-hosts.md).
+That is in memory, so it fails if all of those hosts restart too. The crew can also be served in the moment between the stations' start and the first host's answer.
 
 ## Cost
 A running session now needs an operator if all of its site's stations restart and one has lost its record. At a site with one station, that is every new disk.

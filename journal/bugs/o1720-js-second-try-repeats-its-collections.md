@@ -13,3 +13,5 @@ An app gets the fix only when it is built with the new SDK. An input that makes 
 
 ## Test
 `audit/cases/run O1720`.
+
+[Its control was replaced](../replaced-tests.md#o1720s-control).

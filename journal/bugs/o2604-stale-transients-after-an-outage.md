@@ -1,9 +1,16 @@
-Open. **O2604: after an outage, a watcher is given transient outputs that are as old as the outage.** After a cut of 6 s it got 13 overlays of that age, and could not tell them from fresh ones. The manual says that one is dropped after 0.4 s.
+Fixed. **O2604: after an outage, a watcher was given transient outputs that were as old as the outage.**
 
-- **Trigger.** A cut of the links between a site and the sky.
-- **Cause.** `Watcher::emit` and `fill_datagram` in `crates/protocol/src/source/watcher.rs` apply the lifetime only to `waiting`. Pieces in `unreported` are repeated at any age.
-- **Suggested fix.** Begin a new stream once the oldest unreported piece has had no report for the lifetime. Clients accept one already.
+Found by a model, on real processes at `58693543`. After a cut of 6 s, a watcher got 13 overlays of that age.
 
-Found by a model, on real processes at `58693543`.
+## Cause
+The lifetime of 0.4 s applied only to outputs that waited in front of the stream. Pieces in the stream were repeated at any age.
 
-    audit/cases/run O2604
+## Fix
+The source gives the stream up, and begins another, once nothing has been reported for the lifetime and two round trips. Clients accepted a new stream already.
+The lifetime alone would not do: on a path of over 0.4 s every stream would be given up before its first report. For the same reason, a report for a stream that has been given up lengthens the round trip.
+
+## Cost
+A path that suddenly becomes 0.4 s longer can lose the outputs that were under way. Until a stream's first report a round trip is taken to be 1 s, so an outage that begins then can leave outputs 2.4 s old.
+
+## Tests
+`audit/cases/run O2604`, and the story `what_was_sent_as_an_outage_began_is_not_shown_after_it`.

@@ -1,9 +1,10 @@
-Open. **O2800: the headset page has no way on once its client has expired.** It says "It cannot reopen for this client", although the library's `{afresh: true}` works.
-
-- **Trigger.** Set `client_expiry = "15s"`, join, and come back after 25 s.
-- **Cause.** `headset/src/page.ts` never joins afresh.
-- **Suggested fix.** Say what was missed, and offer to join afresh.
+Fixed. **O2800: the headset page had no way on once its client had expired.**
 
 Found by a model, which used the page in Chromium at `58693543`.
 
-    cd headset && node --test --test-name-pattern O2800 test/open-bugs.test.js
+- **Cause.** It never joined afresh, although the library could.
+- **Fix.** After `expired`, `fell_behind` or `out_of_step` it offers a button. It does not join by itself, since outputs and waiting inputs are then lost, and another tab would be displaced.
+
+The test is in `headset/test/notices.test.js`.
+
+    cd headset && node --test --test-name-pattern O2800 test/notices.test.js

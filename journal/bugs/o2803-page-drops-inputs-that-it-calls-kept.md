@@ -1,9 +1,10 @@
-Open. **O2803: the headset page drops new inputs once 5,000 are waiting, while it says that inputs are kept.** They were never acknowledged.
-
-- **Trigger.** Stop the terminal for 75 s.
-- **Cause.** `Headset.send` in `headset/src/page.ts` returns in silence at `MOST_WAITING`, which is what `localStorage` has room for.
-- **Suggested fix.** Count the dropped inputs, and show the count.
+Fixed. **O2803: the headset page dropped new inputs once 5,000 were waiting, while it said that inputs were kept.**
 
 Found by a model, which used the page in Chromium at `58693543`.
 
-    cd headset && node --test --test-name-pattern O2803 test/open-bugs.test.js
+- **Cause.** `Headset.send` returned in silence at that limit, which is what `localStorage` has room for.
+- **Fix.** The notice names the limit, and the page counts what it drops. That includes the inputs that were waiting at a final refusal.
+
+The test is in `headset/test/notices.test.js`.
+
+    cd headset && node --test --test-name-pattern O2803 test/notices.test.js

@@ -1,9 +1,10 @@
-Open. **O2804: a second tab with the same token is told "It cannot reopen", which is false.** It can, once the first tab has been closed.
-
-- **Trigger.** Open one token in two tabs.
-- **Cause.** The first tab has taken the position, so the second starts without one and is `out_of_step`. The page has one text for every refusal that ends a client.
-- **Suggested fix.** Hold a Web Lock for the client, and say that another tab has it.
+Fixed. **O2804: a second tab with the same token was told "It cannot reopen", although it could once the first had been closed.**
 
 Found by a model, which used the page in Chromium at `58693543`.
 
-    cd headset && node --test --test-name-pattern O2804 test/open-bugs.test.js
+- **Cause.** The page had one text for every refusal that ends a client.
+- **Fix.** For `out_of_step` it names both ways on: close the other tab and reload, or join afresh. A Web Lock could tell which applies, but needs TLS and would not see another device.
+
+The test is in `headset/test/notices.test.js`.
+
+    cd headset && node --test --test-name-pattern O2804 test/notices.test.js

@@ -1,9 +1,10 @@
-Open. **O2808: the headset page writes its telemetry into another app's session, and has no way back from a cut token.** That app gets inputs that mean nothing to it.
+Fixed. **O2808: the headset page wrote its telemetry into another app's session, and had no way back from a cut token.**
 
-- **Trigger.** Give the page a token of another app's session, or a token that is cut short.
-- **Cause.** `headset/src/page.ts` hides the form and starts sending as soon as the address has a token. It never learns which app the session runs.
-- **Suggested fix.** Keep the form until the session has opened. Send nothing to an app that is not the reference app.
+Found by a model, which used the page in Chromium at `58693543`.
 
-Found by a model, which used the page in Chromium at `58693543`. The test covers only the cut token.
+- **Cause.** It hid the form and began to send as soon as the address had a token. The terminal does not say which app a session runs.
+- **Fix.** It sends nothing until it has had the reference app's welcome or one of its overlays, and leaves at an output of another shape. The form comes back then, and when the terminal turns the page away. The other app still sees the client join.
 
-    cd headset && node --test --test-name-pattern O2808 test/open-bugs.test.js
+The test is in `headset/test/notices.test.js`.
+
+    cd headset && node --test --test-name-pattern O2808 test/notices.test.js

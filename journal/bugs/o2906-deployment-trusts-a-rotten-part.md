@@ -1,12 +1,17 @@
-Open. **O2906: `deploy --wait` calls an app "ready to run" although no host has a sound copy of one of its parts. `session create` then succeeds, and the session stays `loading`.** Both commands had the sound files.
+Fixed. **O2906: `deploy --wait` called an app "ready to run" although no host had a sound copy of one of its parts, and its session stayed `loading`.**
 
-- **Promise.** [Large assets](../../docs/manifest.md#large-assets) are checked and repaired, and `show` says what a session waits for.
-- **Trigger.** The same part rots on every host of the crew. The parts of an app that is only deployed are never read, so they have until the app is swept.
-- **Harm.** No data is lost. `show` and `status` say only that the source is loading, and only hosts' logs say to deploy again.
-  With 12 rotten parts under a stopped crew that took three deployments, of which the first exited with 2 and the second with 1. Meanwhile `save` said that no host holds a base and the log after it, which was false (seen once).
-- **Cause.** `Bundles::lacking` (`store/src/bundles.rs`) goes by the names of files, and by reads that have already failed. `HasBundle` and `PrepareBundle` read no part. `Pack::read` stops at the first part that nobody can supply, so each attempt finds only a few.
-- **Fix.** Read every part for an operator's upload. Report why the last copy failed in the session's status.
+Found by a model, in damaging large assets. The same part rots on every host, while the app is only deployed.
 
-Found by a model, in damaging large assets. The control deletes the part, and the deployment then replaces it.
+## Cause
+`Bundles::lacking` goes by the names of files, and by reads that have already failed. Nothing read the parts of an app that no session ran.
 
-    audit/cases/run O2906
+## Fix
+An operator that has the app's files has each host read them, eight parts to a call, and then sends those that are damaged. So one `deploy`, `create`, `upgrade` or `restore` replaces them all. A host that has the assets in memory reads nothing, since it repairs its disk from there.
+Reading them all within `HasBundle` would have needed no new call, but 2 GiB on a slow disk outlast a call's timeout.
+
+## Cost, and what is left
+It needs version 7, and one more read of the assets on hosts that do not run the app.
+`create --app HASH` has no files, and checks nothing. `show` still says only that such a session is loading.
+
+## Test
+`audit/cases/run O2906`

@@ -1,12 +1,14 @@
-Open. **O2922: an app that has had its last turn is restored as if it had not. It takes inputs again and gets a second last turn, so a service gets its final report twice.** No command warns of it.
+Fixed. **O2922: an app that had had its last turn was restored as if it had not, so a service got its final report twice.**
 
-- **Promise.** A close gives one last turn, after the last input and timer ([services](../../docs/services.md#the-last-turn)). `App::closing` in the Rust SDK says "No input follows".
-- **Trigger.** No fault. A session that has been saved before is closed without flags. Its app has the last turn and files its report. The session then waits as `unsaved`, and the command advises `close --save`. That save is restored.
-  The same follows any other close that ends as `unsaved`, for which [a restore is the documented way](../../docs/sessions.md#closing) to give the app the answers that it has missed.
-- **Harm.** The two reports have different keys, so even a service that honours keys files both. An app that has released its state in `closing` is given inputs. A save from `close --save` alone has neither problem, and the operator cannot tell the two kinds of save apart.
-- **Cause.** `BaseMetadata::into_restored` in `restore.rs` keeps `closing_time` and drops `finishing`, which is the only record of `Step::LastTurn`. `Ledger::owes_last_turn` is then true again.
-- **Suggested fix.** Carry "has had its last turn" into the restored ledger, and give no second one. Have `restore` say so, in its text and in JSON. If such a session may take inputs, say that in services.md and in the SDKs.
+Found by a model, while closing and restoring a JavaScript app whose `closing` failed. It takes no fault: a session that was saved before is closed without flags, has its last turn, waits as `unsaved`, and is saved as the command advises.
 
-Found by a model, while closing and restoring a JavaScript app whose `closing` failed. The case showed it in every run. The control leaves out the close without flags.
+## Cause
+`BaseMetadata::into_restored` kept `closing_time` and dropped `finishing`, the only record of the last turn.
 
-    audit/cases/run O2922
+## Fix
+It keeps `closing_time` only if that turn is still owed, which needs no new format. `restore` says that the app has had it, and `had_last_turn` is in its JSON. An upgrade gives the new version a last turn of its own.
+
+The restored session takes inputs, since that is what a restore is for. The other course was to withhold the last turn from a close that will stop at `unsaved`. But then no session with a nightly save would ever file its report. And a last turn's own call is enough to make a session `unsaved`, so that could not have been the whole fix.
+
+## Tests
+`audit/cases/run O2922`, whose demand [was changed](../replaced-tests.md#o2922s-case), and `a_restored_app_is_owed_a_last_turn_only_if_it_has_not_had_one`.

@@ -1,20 +1,22 @@
-Open. **R2762: a close from another machine, or through the API, deletes an acknowledged input that an `--unrecorded` save lacks.**
+Fixed. **R2762: a close from another machine, or through the API, deleted an acknowledged input that an `--unrecorded` save lacked.**
 
 A model showed it. Both stations are down, and the save comes from one host that is cut off and then dies. The rest of the crew serves on, and is closed from another machine.
 
 ## Cause
-Only that host and a file on the first machine know of the save. The command says so when it saves.
+Only that host and a file on the first machine knew of the save. To all that still answered, this history was the same as one in which nobody had saved.
 
-## What was considered
-Nothing was built. To all that still answers, this history is the same as one in which nobody saved. So a fix must keep sessions that were never saved, or find another witness.
+## Fix
+When a station is silent, `save` tells every host of the session's cell, whether or not it holds the session. Each keeps an empty file, and lists it in its status. A close already asks every host for that, so it costs no round trip.
 
-| Option | Why not |
+| Not chosen | Why |
 |---|---|
 | Stop at `unsaved` while a former member is unheard | With 3% of hosts dead and crews that move every few minutes, nearly every close would need an operator |
 | The same, only if the member fell silent while every station was | The source may have been paused throughout, as in the case. And the stations need only be out of the operator's reach |
-| Have every host that answers remember the save | It needs a stored record for a session that the host does not hold, and a close that asks every host. It still fails if only one host answers |
+| Have those hosts pass it on to the stations | A close could overtake them |
 
-The last would pass the case, and is the one to build.
+## Cost, and what is left
+It needs version 7. Such a save waits once more for silent hosts, and the files are never deleted.
+If no host that answered the save answers the close, nothing can know of it. `save` still says so, and advises `close --save`.
 
 ## Test
-`audit/cases/closing/close_elsewhere_ignores_an_unrecorded_save.py`, which is expected to fail.
+`audit/cases/run R2762`

@@ -1,4 +1,4 @@
-Open. **S3061: a confirmed change of the configuration is dropped although a silent host still has it, if the stations are put back and the other hosts are emptied, or restart after its revocation.** It is what is left of [S901](s901-confirmed-change-is-dropped.md).
+Partly fixed. **S3061: a confirmed change of the configuration is dropped although a silent host still has it, if the stations are put back and the other hosts are emptied, or restart after its revocation.** It is what is left of [S901](s901-confirmed-change-is-dropped.md).
 
 - **Promise.** When `apply` exits with 0, "no change that was made without knowing of it can replace it" ([changing a cluster](../../docs/changing-a-cluster.md)).
 - **Trigger.** Hosts 0 and 1 and the stations confirm a new site. Host 0 falls silent, and both stations return from backups. Then one of these happens, and a second operator adds another site, with no flag.
@@ -7,7 +7,8 @@ Open. **S3061: a confirmed change of the configuration is dropped although a sil
 - **Harm.** The rival exits with 0, and the first site is gone. In the first form it stays gone when host 0 returns.
 - **Cause.** A host that starts on an empty disk, and meets nobody who knew an earlier one, takes that for its first start and has no doubt. And a host waits for a revoked one only if it was revoked after that host's own start, which is kept in memory alone. See [the decision](../restarts-and-old-disks.md#what-is-left).
 - **No fix brought it in.** `58693543` has the first form, and in the second accepts the rival even before the revocation.
-- **Suggested fix.** For the second form, store the revoked hosts that a host in doubt still waits for, until its doubt ends. Or have `revoke host` need `--give-up-silent-hosts` while the others wait for that host. For the first, a first start would need a flag, as a station's has.
+- **Fix of the second form.** A host in doubt stores which hosts had been revoked when its doubt began, and keeps that across restarts until the doubt ends. It costs one write of `disk-ids` at each start.
+- **The first form is open.** Hosts 1 and 2 see exactly what they would at a first start, and so do the stations, whose backups know no host's disk. Stations could remember each host's first disk as its neighbours do. That needs a new message and a new file on stations, and was not built. Beginning every first start in doubt would keep a new cluster from changing until all of its hosts had run.
 
 Found by a model, from the list in that decision.
 

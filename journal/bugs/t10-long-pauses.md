@@ -16,7 +16,7 @@ alternating pairs of 400 s on an idle machine of 32 cores, each with six relay t
 | `2a20481` | 7.6, 6.3, 6.6 | 6.5, 3.9, 4.4 | 231, 9, 12 |
 | `93cb9a9` | 12.0, 11.9, 14.2 | 9.1, 7.6, 7.7 | 463, 279, 335 |
 
-Elsewhere the control is mostly as bad as the pause.
+Elsewhere the control is mostly as bad as the pause. The farm's longest stalls are [the shared disk's](../stalls-with-no-fault.md).
 
 ## Fix
 Only the farm has been helped, by the last change below. The first suspects were [more frequent saves and the limit on the pool of files](../disk-per-copy.md), so `hosts.protocol.log_budget_mib` and `lab.file_pool_mib` were raised to 65,536.
@@ -55,6 +55,8 @@ Longer runs at `3a21ace` then varied io_uring and `6323980`, since which the lab
 
 With io_uring one run in six kept the limit, and without it four. Of the two others, one had much time stolen, and one a stall of 53 ms that the control shows too. Twelve runs do not prove the cause,
 but they agree with the stalls above, so **io_uring is now off by default**. The lab stays as it is. None of these runs had the 60 handovers that the farm's verdict needs.
+
+Later, [staggering the changes of crew](../staggering-crews.md) took `full-station.toml` from 21.6 to 11.1 ms at p95, in one run each. It did nothing for the plane pass.
 
 ## Cost
 Hosts take about 9% more processor time for each input.

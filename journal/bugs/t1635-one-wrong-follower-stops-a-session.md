@@ -9,13 +9,13 @@ Partly fixed. **T1635: one flipped bit in a follower can stop a session until an
 
 **Cause.** `Provenance::is_outvoted_by` is false, since the two right copies share a past that the third lacks. Each replay from its own base fails again, so `has_open_objection` in `member/consensus/objections.rs` stays true. `could_commit` in `source/commit_watch.rs` reported that as an ordinary stall.
 
-**Fix.** A source reports `State::Diverged` with the voters that differ, even while it has no copy. `status` and `session show` name them, and the latter says how to carry on with either state. `the_operator_is_told_why_and_what_to_do` follows that advice.
+**Fix.** A follower that has passed a [check of the whole state](../checking-seeded-copies.md) since the other two parted is outvoted by them, so the session goes on, and no client is refused during its second replay. A source reports `State::Diverged` with the voters that differ, even while it has no copy. `status` and `session show` name them, and the latter says how to carry on with either state. `the_operator_is_told_why_and_what_to_do` follows that advice.
 
-**Still open.** The session stops. Hosts see the same in this case as in R1680's `with_a_wrong_source`, where the one follower is right, so no rule over what they have now can serve one and stop the other.
-If that follower's base is sound, the session reopens by itself, but clients are refused if its second replay takes over 1.8 s. The story `no_client_is_refused_while_a_wrong_follower_replays_a_long_log` is expected to fail.
-Mending either would take a hash of the whole state in the log after each seeding. That changes the format and costs the source a pass over its memory, and was not tried.
+**Still open.** If the bit flips and reaches that follower's base *before* the check, and the source seeds the new voter, one copy differs from two that share a past. Hosts see the same as in R1680's `with_a_wrong_source`, where the one follower is right, so the session stops. That takes the flipped bit and a change of crew before any turn reads it.
 
-**Runs.** It failed 3 of 3, and its control passed 3 of 3. With an earlier form of its set-up, the build without R1322's fix passed 3 of 3.
+Seed 274 without incidents met this at `ab9559fa`: the old source diverged as a follower, and the other copies had one donor. That is the story `no_client_is_refused_while_a_wrong_follower_replays_a_long_log`, which now passes.
+
+**Runs.** Before the fix it failed 3 of 3, and its control passed 3 of 3. With an earlier form of its set-up, the build without R1322's fix passed 3 of 3.
 
 Found by the tester of the core's fixes.
 

@@ -20,5 +20,10 @@ The longer pause without priority is not explained. One run with priority still 
 A source kept a mean, over 4 s, of how late its quickest voter answered, and waited 20 times the excess over 40 ms before it gave a follower up. That story then passed, and so did the others.
 It was not kept, since it was not run on a saturated machine, and does nothing about the elections, which need a lease that stretches.
 
+## At `b21491ba`
+[Three pairs](../speed-against-58693543.md#the-plane-pass) had no refusal, and paused for 65, 63 and 280 ms at p95, where `58693543` had 63, 47 and 76.
+In the last, 35 sessions left as too slow within the pass. Three of ten runs since [one judge decides on moves](../one-judge-of-moves.md) had such a burst, and none of four of `58693543`. **It may be a regression, and is not traced.**
+The first thing to find is whether those moves cause the wait or only follow a stall: compare the latency of one host's sessions in the second before they leave with that in the second after.
+
 ## At `db4fd50d`
 Three runs of 125 s, through one pass, had no refusal, where `3b93b6a9` had 6, 6 and none. They [paused for 78 to 99 ms at p95](../where-the-time-goes.md#against-3b93b6a9). The scenario has not been run whole.

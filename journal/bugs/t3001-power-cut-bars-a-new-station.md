@@ -1,4 +1,4 @@
-Open. **T3001: after a general power cut that leaves one host dead and one station dead or emptied, no change of the layout is confirmed, even with `--give-up-silent-hosts`.** So the station cannot be replaced. Nothing is lost.
+Fixed. **T3001: after a general power cut that leaves one host dead and one station dead or emptied, no change of the layout is confirmed, even with `--give-up-silent-hosts`.** So the station cannot be replaced. Nothing is lost.
 
 - **Promise.** 61: a station can be replaced while sessions are served. [changing-a-cluster.md](../../docs/changing-a-cluster.md) says that the flag ends the wait, and that more than a bare majority is enough after a station was emptied or revoked.
 - **Trigger.** All five hosts and both stations stop. Four hosts and one station return on their own disks. The other station is revoked, or returns on a new disk.
@@ -7,7 +7,8 @@ Open. **T3001: after a general power cut that leaves one host dead and one stati
 - **Cause.** Every restarted host is in doubt, so `may_lack_a_change` (`admin/src/configuration.rs`) is true however many answer. `await_stations_beside` then wants an answer for the emptied or revoked station, which nobody can give.
   `apply` and `require_witnesses` call `require_stations` before they heed the flag, and `end_doubt` has the same condition. So the doubt that only the flag can end is what refuses the flag.
 - **Brought in by a fix?** Yes, by [the doubt after a restart](../restarts-and-old-disks.md). `58693543` passes the case.
-- **Suggested fix.** With the flag, ask about stations as that release did: count as in doubt only the hosts that have lost a disk, or else only those in `catching_up`, since `HostInfo` does not tell the two doubts apart. Failing that, name the way out in the refusal and the manual.
+- **Fix.** With `--give-up-silent-hosts`, more than a bare majority waits only for the stations that are left, as it does once every silent host is revoked. What a lost station had is also on a majority of the hosts, and the flag gives up exactly what only the silent ones have. The refusal without the flag now names it.
+- **Cost.** None. A bare majority still needs an answer for every station.
 
 Found by a model. In the control the four hosts keep running.
 

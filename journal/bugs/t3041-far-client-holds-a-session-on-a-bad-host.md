@@ -1,17 +1,18 @@
-Open. **T3041: one far client makes the back-off hold a session on a host that another client cannot hear, and that client is refused.** Nothing is lost.
+Fixed. **T3041: one far client made the back-off hold a session on a host that another client could not hear, and that client was refused.**
 
-- **Promise.** There is no refusal after one fault if there is a standby, and one fault costs at most 2 s ([promises](../../docs/promises.md), 11).
-- **Trigger.** One station is 0.4 s from every host, each way, for 36 s. Its client is served throughout, and never refused. Then the source's link to the other station fails, with three good hosts in range.
+Found by a model, on real processes. One station is 0.4 s from every host for 36 s, and then the source's link to the other fails. The near client was refused for 3 s if it was cut, and for over 25 s if it was late. `58693543` moved in 1.0 s.
 
-| The near client's link | `58693543` | Now |
-|---|---|---|
-| Is cut | Moves in 1.0 s, with no refusal | Refused, with an outage of 3.0 s. By reading, that grows to about 10 s once the far client has been there for 4 minutes |
-| Is 2 s late | The same | Refused, and the session had not moved after 25 s. By reading, it stays for up to 60 s here, and later up to 240 s |
+## Cause
+Since [T2621](t2621-late-ground-link-keeps-the-session.md) the far client complains all the time, so the session's count of futile moves is never cleared. The waits of [T2741](t2741-late-station-keeps-its-sessions-moving.md) then applied to a new complaint of any other client.
 
-- **Cause.** Since [T2621](t2621-late-ground-link-keeps-the-session.md), the far client complains all the time. That causes a futile move at once and another after 30 s, and the count is never cleared. The session has one count of `Trouble::Unheard`, so the waits of [T2741](t2741-late-station-keeps-its-sessions-moving.md) apply to a new complaint of any other client.
-- **The fixes brought it in.** T2741's stated cost is only for a client that two hosts in a row have failed.
-- **Suggested fix.** Hold a source only against the clients whose complaints it inherited. In `Complaints`, note each client that this source has served without a complaint for a second or so. If one of those complains and a follower hears it, give `Reason::Unserved` after `HAND_OVER_AFTER_COMPLAINT`, whatever the count. The successor inherits that complaint if the move was futile, so it is held as now.
+## Fix
+The rule that clears the count after a calm now also holds for each client. One that this source has served, and that this host has heard without a complaint for that long, is not held by earlier moves.
+Followers hear hellos too, so the calm goes on across a move, and the fence carries nothing new.
 
-Found by a model, on real processes. In the control both stations are near.
+The first plan was a fixed second of good service from this source. A link that is late in waves would then have moved its session at every wave, which the doubling calm is there to stop.
 
-    audit/cases/run T3041
+## Cost
+The calm is 3 to 24 s. A client that has joined or complained more lately than that is still held, as is any at a host that has only just come to hear it.
+
+## Tests
+`audit/cases/run T3041`, and the story `moves_that_were_futile_for_a_far_client_do_not_hold_a_session_on_a_host_that_another_cannot_hear`.

@@ -3,7 +3,7 @@
 Trigger: the app finishes with it during a close, which waits for the answer that the input needs.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, orders, wait, wait_for
+from harness import Cluster, apps, case, demand, need, orders, wait, wait_for
 
 # Each input makes a call, and is finished when that has its result.
 APP = """(module
@@ -48,7 +48,6 @@ def finish(*, during_the_close: bool) -> None:
 
 
 @case("O2920", seconds=25)
-@expected_to_fail("never settled")
 def finished_during_the_close() -> None:
     finish(during_the_close=True)
 

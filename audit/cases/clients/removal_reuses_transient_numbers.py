@@ -3,7 +3,7 @@
 Trigger: the client is away until it expires, and then joins afresh.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, wait, wait_for
+from harness import Cluster, apps, case, demand, wait, wait_for
 from harness.drivers import DRIVERS, Driver
 
 # It repeats each input as a transient output, and tells everybody why a client has left.
@@ -42,7 +42,6 @@ def join_again(*, expires: bool) -> None:
 
 
 @case("O2921", seconds=12)
-@expected_to_fail("a number was used again")
 def after_it_has_expired() -> None:
     join_again(expires=True)
 

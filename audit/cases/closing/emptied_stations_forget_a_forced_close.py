@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 from harness import Cluster, apps, case, demand, need, wait_for
 
@@ -30,6 +31,23 @@ def after_both_are_initialised():
 @case("O1405", seconds=30)
 def after_one_is_initialised_and_one_put_back():
     close_and_return(forgets=True, keeps_a_backup=True)
+
+
+@case("O1405", seconds=35)
+def after_both_are_put_back():
+    cluster = Cluster(7)
+    session, _ = cluster.serve("job", apps.notes())
+    crew, token = list(cluster.members(session)), cluster.token(session, 1)
+    cluster.stations.back_up()
+    cluster.freeze(*crew)
+    closed = cluster.attempt("session", "close", session, "--force", "--json")
+    need(json.loads(closed.output)["closed"], closed.text)
+    # Stations poll the hosts once a second.
+    time.sleep(2.5)
+    cluster.stations.forget()
+    time.sleep(2.5)
+    cluster.thaw(*crew)
+    demand(not cluster.client(session, 1, token=token).is_served(15), "the closed session serves again")
 
 
 @case("O1405", seconds=30)

@@ -5,7 +5,7 @@ import json
 import re
 import shutil
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, sky_of, wait_for
+from harness import Cluster, apps, case, demand, need, say, sky_of, wait_for
 
 CREW, OVERHEAD, SETS_S = (0, 1, 2), 3, 30
 
@@ -38,7 +38,6 @@ def wake_after_the_close(is_recovered):
 
 
 @case("R2901", seconds=45)
-@expected_to_fail("the closed session serves again")
 def after_a_recovery_out_of_range():
     wake_after_the_close(is_recovered=True)
 

@@ -3,7 +3,7 @@
 Trigger: a WASI command waits for its next input in a `poll` that has a timeout, as most event loops do.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait_for
+from harness import Cluster, apps, case, demand, need, wait_for
 
 PROGRAM = """#include <poll.h>
 #include <unistd.h>
@@ -28,7 +28,6 @@ def close_when_idle(timeout_ms: int) -> None:
 
 
 @case("T3022")
-@expected_to_fail("unfinished inputs")
 def in_a_poll_with_a_timeout() -> None:
     close_when_idle(3_600_000)
 
@@ -36,3 +35,14 @@ def in_a_poll_with_a_timeout() -> None:
 @case("T3022")
 def control() -> None:
     close_when_idle(-1)
+
+
+@case("T3022")
+def input_that_it_has_not_read_keeps_it() -> None:
+    cluster, app = Cluster(), apps.command("#include <unistd.h>\nint main(void) { for (;;) sleep(3600); }")
+    manifest = app / "statite.toml"
+    manifest.write_text(manifest.read_text().replace("output = true", "output = true\nclock = true"))
+    session, _ = cluster.serve("job", app)
+    cluster.client(session, 1).must_be_served(b"one line\n")
+    closed = cluster.attempt("session", "close", session, "--wait", "30s")
+    demand(closed.status == 1 and "1 unfinished input" in closed.text, f"it has not read its input: {closed.text}")

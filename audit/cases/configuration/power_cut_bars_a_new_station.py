@@ -1,7 +1,7 @@
 """After a general power cut, one host of five and a station stay dead. The operator replaces the station as the manual says, and
 gives the silent host up if a command asks for that. Four hosts of five answer, and no disk has been put back."""
 
-from harness import Cluster, case, demand, expected_to_fail, say
+from harness import Cluster, case, demand, say
 
 DEAD = 4
 
@@ -25,7 +25,6 @@ def replace_the_station(hosts_restart: bool) -> None:
 
 
 @case("T3001", seconds=35)
-@expected_to_fail("the station cannot be replaced")
 def with_four_hosts_of_five() -> None:
     replace_the_station(hosts_restart=True)
 

@@ -68,7 +68,6 @@ def the_silent_host_is_revoked(restarts):
 
 
 @case("S3061", seconds=45)
-@expected_to_fail("the confirmed site is gone")
 def a_revoked_host_is_not_awaited_after_another_restart():
     the_silent_host_is_revoked(restarts=True)
 

@@ -6,7 +6,7 @@ If that says that the app is ready to run, a new session of it must be served.
 import os
 import struct
 
-from harness import Cluster, case, demand, expected_to_fail, need, say
+from harness import Cluster, case, demand, need, say
 from large_assets import damage, files, reader
 
 
@@ -26,7 +26,6 @@ def deploy_again(harm):
 
 
 @case("O2906", seconds=25)
-@expected_to_fail("the app was called ready to run")
 def on_every_host():
     deploy_again(damage)
 

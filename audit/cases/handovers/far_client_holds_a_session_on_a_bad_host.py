@@ -9,7 +9,7 @@ import itertools
 import time
 
 from forwarder import FIRST_HOST, FIRST_STATION
-from harness import Cluster, apps, case, demand, expected_to_fail, say
+from harness import Cluster, apps, case, demand, say
 
 FAR, NEAR = FIRST_STATION, FIRST_STATION + 1
 FAR_S, FAR_FOR_S, WATCH_S = 0.4, 36, 8
@@ -45,13 +45,11 @@ def check(*, has_far_client, **fault):
 
 
 @case("T3041", seconds=50, cores=1)
-@expected_to_fail("one bad link cost the near client")
 def link_is_cut():
     check(has_far_client=True, loss=1)
 
 
 @case("T3041", seconds=50, cores=1)
-@expected_to_fail("one bad link cost the near client")
 def link_is_late():
     check(has_far_client=True, hold_s=2)
 

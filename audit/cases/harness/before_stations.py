@@ -11,7 +11,7 @@ from .outcomes import demand, wait_for
 from .releases import install
 
 # These belong to the cluster that wrote them.
-LEFT_OUT = shutil.ignore_patterns("configuration", "reserved-layout", "notices", "known-peers", "disk-ids")
+LEFT_OUT = shutil.ignore_patterns("configuration", "reserved-layout", "notices", "known-peers", "disk-ids", "names")
 
 
 class Upgraded(NamedTuple):

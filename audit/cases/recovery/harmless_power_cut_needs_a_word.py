@@ -82,7 +82,6 @@ def cut_after_a_partition(closes):
 
 
 @case("T3060", seconds=40)
-@expected_to_fail("needed an operator")
 def after_a_failed_forced_close():
     cut_after_a_partition(closes=True)
 

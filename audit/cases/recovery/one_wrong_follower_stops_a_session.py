@@ -7,7 +7,8 @@ The source and the other follower are right, and agree. One fault must not stop 
 import os
 
 from dead_hosts_objection_stands import flip_a_bit, trim_all_so_far, with_failing_memory
-from harness import apps, case, demand, expected_to_fail, need, say, wait, wait_for
+from forwarder import FIRST_HOST
+from harness import apps, case, demand, need, say, wait, wait_for
 
 # It ignores long inputs, and counts the others just after the mark of files/flipped_memory.c.
 APP = f"""(module {apps.IMPORTS} (memory 37)
@@ -55,6 +56,27 @@ def flip_before_a_base(is_in_the_donor):
     return cluster, session, client, faulty
 
 
+def flip_before_the_source_seeds(is_in_the_source):
+    """Also returns the one voter that differs. The others share a past that it lacks, so nothing shows who is right."""
+    cluster = with_failing_memory(4, has_network=True)
+    cluster.start(0, 1, 2, *cluster.terminals)
+    session, client = cluster.serve("turbine", apps.from_text(APP))
+    trim_all_so_far(cluster, session, client)
+    source = client.source
+    objector, lost = (host for host in (0, 1, 2) if host != source)
+    faulty = source if is_in_the_source else objector
+    flip_a_bit(cluster, faulty)
+    save_a_base(cluster, session, client, faulty)
+    cluster.network.impose([(FIRST_HOST + objector, FIRST_HOST + SPARE)], only_bulk=True, loss=1)
+    cluster.start(SPARE)
+    cluster.kill(lost)
+    wait_for(lambda: "Diverged" in cluster.log(objector), "the divergence")
+    client.stream(10, b"later")
+    wait_for(client.refusals, "the session to stop")
+    cluster.network.impose([(FIRST_HOST + objector, FIRST_HOST + SPARE)])
+    return cluster, session, client, objector
+
+
 def demand_service(cluster, session, client, faulty):
     wait(client.refusals, 5)
     is_served = client.is_served(10)
@@ -63,15 +85,13 @@ def demand_service(cluster, session, client, faulty):
 
 
 @case("T1635", seconds=25, cores=1)
-@expected_to_fail("one follower's flipped bit has stopped the session")
 def in_the_follower_that_seeded_nobody():
     demand_service(*flip_before_a_base(is_in_the_donor=False))
 
 
 @case("T1635", seconds=25, cores=1)
 def the_operator_is_told_why_and_what_to_do():
-    cluster, session, client, faulty = flip_before_a_base(is_in_the_donor=False)
-    wait_for(client.refusals, "the session to stop")
+    cluster, session, client, faulty = flip_before_the_source_seeds(is_in_the_source=False)
     shown, status = cluster.attempt("session", "show", session).text, cluster.attempt("status").text
     for text in (shown, status):
         demand(f"the replay on h{faulty} differs" in text, f"the reason is not given: {text}")

@@ -3,7 +3,7 @@
 That host's disk is then lost before the crew has been recovered. The crew has seen the proof, so it must wait for an operator.
 """
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, histories, say, wait_for
+from harness import Cluster, apps, case, demand, disks, histories, say, wait_for
 
 FIRST, LATER, WITNESS = histories.FIRST, (3, 4, 5), 3
 
@@ -41,7 +41,6 @@ def stop_and_recover(loses_the_disk):
 
 
 @case("R2902", seconds=45)
-@expected_to_fail("the session serves again")
 def when_its_disk_is_lost():
     stop_and_recover(loses_the_disk=True)
 

@@ -3,7 +3,7 @@ must not say that there are none."""
 
 import json
 
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, histories, need, say
+from harness import Cluster, apps, case, demand, disks, histories, need, say
 
 SAVED, LATER = 40, 25
 
@@ -38,7 +38,6 @@ def restore_the_earlier_save(is_rolled_back):
 
 
 @case("O2940", seconds=20)
-@expected_to_fail("were acknowledged after the save, and the restore counts")
 def and_says_that_nothing_is_missing():
     restore_the_earlier_save(is_rolled_back=True)
 

@@ -1,10 +1,10 @@
-"""An app has one last turn, and no input follows it.
+"""An app has one last turn, and a restore says if it has had that.
 
 Trigger: a session that has been saved before is closed. It has its last turn and waits as `unsaved`, so the operator saves it
 as the command advises. It is later restored and closed.
 """
 
-from harness import Cluster, case, demand, expected_to_fail, machine, need, orders, say, wait_for
+from harness import Cluster, case, demand, machine, need, orders, say, wait_for
 
 
 def close_and_restore(*, tries_a_plain_close: bool) -> None:
@@ -23,11 +23,12 @@ def close_and_restore(*, tries_a_plain_close: bool) -> None:
     wait_for(lambda: cluster.state("job") == "serving", "the restored session to serve", every=0.2)
     cluster.client("job").must_be_answered(orders.order("/seal"))
     cluster.operate("session", "close", "job", "--wait", "90s")
-    demand(server.paths() == ["/bearing", "/seal", "/last/30"], f"the app did not have one last turn: it called {server.paths()}")
+    expected = ["/bearing", "/last/30", "/seal"] if tries_a_plain_close else ["/bearing", "/seal", "/last/30"]
+    demand(server.paths() == expected, f"the app did not have one last turn: it called {server.paths()}")
+    demand(("had its last turn" in restore.text) == tries_a_plain_close, f"the restore misled: {restore.text}")
 
 
 @case("O2922")
-@expected_to_fail("'/last/30', '/seal', '/last/30'")
 def after_a_plain_close() -> None:
     close_and_restore(tries_a_plain_close=True)
 

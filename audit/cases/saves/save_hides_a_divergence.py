@@ -5,30 +5,12 @@ Neither command may pass over the disagreement, and the right state must be amon
 
 import re
 
-from dead_hosts_objection_stands import flip_a_bit
 from harness import case, demand, need, wait_for
-from one_wrong_follower_stops_a_session import SPARE, flip_before_a_base, repair_and_move, save_a_base
-
-
-def seed_the_source(is_damaged):
-    """The source and its donor have the flipped bit in their bases. Also returns the third voter."""
-
-    def damage(cluster, session, client, donor):
-        if is_damaged:
-            flip_a_bit(cluster, donor)
-        save_a_base(cluster, session, client, donor)
-
-    cluster, session, client, right, _ = repair_and_move(before_the_repair=damage, first_input=bytes(2000))
-    client.send(b"this reads the bit")
-    return cluster, session, client, right
+from one_wrong_follower_stops_a_session import SPARE, flip_before_the_source_seeds, repair_and_move, save_a_base
 
 
 def stop_with_a_wrong_source():
-    cluster, session, client, right = seed_the_source(is_damaged=True)
-    wait_for(lambda: "Diverged" in cluster.log(right), "the divergence")
-    client.stream(10, b"later")
-    wait_for(client.refusals, "the session to stop")
-    return cluster, session, client, right
+    return flip_before_the_source_seeds(is_in_the_source=True)
 
 
 def save_and_close(cluster, session):
@@ -92,8 +74,7 @@ def while_the_right_host_is_down():
 
 @case("R1680", seconds=55, cores=1)
 def with_a_wrong_follower():
-    cluster, session, client, faulty = flip_before_a_base(is_in_the_donor=False)
-    wait_for(client.refusals, "the session to stop")
+    cluster, session, client, faulty = flip_before_the_source_seeds(is_in_the_source=False)
     save, saved = save_and_close(cluster, session)
     demand_a_choice(cluster, save, saved, faulty)
     demand_the_right_state(cluster, client, save / f"host-{SPARE}", "--accept-divergence")
@@ -101,7 +82,8 @@ def with_a_wrong_follower():
 
 @case("R1680", seconds=40, cores=1)
 def control():
-    cluster, session, client, _ = seed_the_source(is_damaged=False)
+    cluster, session, client, _, _ = repair_and_move(before_the_repair=save_a_base, first_input=bytes(2000))
+    client.send(b"this reads the bit")
     client.must_be_served()
     save, saved = save_and_close(cluster, session)
     demand(not saved.status and not list(save.glob("host-*")), f"a sound session was not simply saved: {saved.text}")

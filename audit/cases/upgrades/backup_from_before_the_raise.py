@@ -7,7 +7,7 @@ import subprocess
 
 from accepted_loss_sends_a_call_again import PROGRAM
 from cluster_one_process_at_a_time import RELEASED
-from harness import Cluster, apps, case, demand, disks, expected_to_fail, histories, machine, need, orders, say, wait, wait_for
+from harness import Cluster, apps, case, demand, disks, histories, machine, need, orders, say, wait, wait_for
 
 # That leaves time for the backup and the raise before the timer fires.
 LATER = PROGRAM.replace("3000000000", "12000000000")
@@ -56,7 +56,6 @@ def order_once(is_raised_first: bool) -> None:
 
 
 @case("R3000", seconds=40)
-@expected_to_fail("the server got the order twice")
 def repeats_a_call() -> None:
     order_once(is_raised_first=False)
 

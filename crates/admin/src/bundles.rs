@@ -4,9 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use statite_protocol::ProtocolVersion;
 use statite_sky::ProcessId;
 
 use super::{Call, Callee, Operator, OperatorError, Reply};
+
+/// So many take even a slow disk only a second or so to read.
+const CHECKED_TOGETHER: usize = 8;
 
 /// Where an operator finds the parts of large assets that a host asks it for.
 #[derive(Clone, Default)]
@@ -24,6 +28,7 @@ impl Operator {
     pub fn upload(&mut self, hosts: &[impl Callee], bundle: &Bytes) -> Vec<Result<(), OperatorError>> {
         let replies = self.call_each(hosts, &Call::HasBundle(blake3::hash(bundle).into()));
         let mut hosts: Vec<_> = hosts.iter().map(|&host| self.process(host)).zip(replies).collect();
+        self.check_parts(&mut hosts, blake3::hash(bundle).into());
         self.put_bundle(&mut hosts, bundle, |reply| *reply == Reply::HasBundle(false));
         let lacking: BTreeSet<_> = hosts.iter().flat_map(lacking_parts).copied().collect();
         lacking.into_iter().for_each(|hash| self.put_part(&mut hosts, hash));
@@ -62,6 +67,24 @@ impl Operator {
                 .then_some(())
         });
         unready
+    }
+
+    /// A host takes a part for sound until it reads it. So it is made to, while the operator has the files to replace it.
+    fn check_parts(&mut self, hosts: &mut [Recipient], bundle: [u8; 32]) {
+        let parts = match &self.assets {
+            AssetSource::Memory(parts) if self.cluster.file.protocol >= ProtocolVersion::SEVEN => {
+                Vec::from_iter(parts.keys().copied())
+            }
+            _ => return,
+        };
+        for parts in parts.chunks(CHECKED_TOGETHER) {
+            let due: Vec<_> = hosts.iter_mut().filter(|(_, reply)| reply.is_ok()).collect();
+            let call = Call::CheckParts { bundle, parts: parts.into() };
+            let replies = self.call_each(&Vec::from_iter(due.iter().map(|it| it.0)), &call);
+            let bad =
+                due.into_iter().zip(replies).filter(|(_, it)| !matches!(it, Ok(Reply::HasBundle(true))));
+            bad.for_each(|((_, last), reply)| *last = reply);
+        }
     }
 
     fn put_bundle(&mut self, hosts: &mut [Recipient], bundle: &Bytes, is_due: fn(&Reply) -> bool) {

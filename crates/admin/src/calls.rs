@@ -120,6 +120,17 @@ pub enum Call {
     },
     /// As `PutConfiguration`, and the host is then no longer [in doubt](HostInfo::is_in_doubt). Since version 7.
     EndDoubt(Vec<Signed>),
+    /// Since version 7.
+    Names(super::NamesCall),
+    /// The host lists this session among its `unrecorded_saves` for good, whether or not it holds it. Answered with `Done`
+    /// once that is on disk. Since version 7.
+    WitnessSave(SessionId),
+    /// Has the host read these parts of a bundle's assets. Answered with `HasBundle`, which is false if one is missing or
+    /// damaged. Since version 7.
+    CheckParts {
+        bundle: [u8; 32],
+        parts: Vec<[u8; 32]>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,6 +162,9 @@ pub enum Reply {
     /// The host takes the bundle once it has the parts of large assets that have these hashes.
     LacksParts(Vec<[u8; 32]>),
     IsPrepared(bool),
+    Names(Vec<(SessionId, statite_protocol::Facts)>),
+    /// How many the host now keeps.
+    NameCount(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -117,11 +117,15 @@ impl Operator {
 
     /// The stations that may have had a confirmed change which all of the majority `hosts` lack. They are silent, have yet
     /// to pass it on, or have been emptied or revoked.
-    pub fn stations_missing_beside(&mut self, hosts: &[ProcessId]) -> Vec<StationId> {
+    pub fn stations_missing_beside(
+        &mut self,
+        hosts: &[ProcessId],
+        gives_up_silent_hosts: bool,
+    ) -> Vec<StationId> {
         if !self.may_lack_a_change(hosts) {
             return Vec::new();
         }
-        let missing = self.await_stations_beside(hosts);
+        let missing = self.await_stations_beside(hosts, gives_up_silent_hosts);
         // Hosts that had only just restarted may have compared with their peers meanwhile.
         self.ask_those_in_doubt(hosts);
         if self.may_lack_a_change(hosts) { missing } else { Vec::new() }
@@ -148,7 +152,7 @@ impl Operator {
         let has_heard_enough = !in_doubt.is_empty()
             && self.check_majority(&self.quorum(), hosts).is_ok()
             && (gives_up_silent_hosts || self.awaited_beside(hosts).is_empty())
-            && self.stations_missing_beside(hosts).is_empty()
+            && self.stations_missing_beside(hosts, gives_up_silent_hosts).is_empty()
             && self.collect_from(hosts) == hosts;
         if !has_heard_enough {
             return;
@@ -167,12 +171,13 @@ impl Operator {
         in_doubt
     }
 
-    fn await_stations_beside(&mut self, hosts: &[ProcessId]) -> Vec<StationId> {
+    fn await_stations_beside(&mut self, hosts: &[ProcessId], gives_up_silent_hosts: bool) -> Vec<StationId> {
         let Cluster { file, sky, .. } = &self.cluster;
         let stations = Vec::from_iter(file.stations());
-        // No silent host has what a station has lost, so there is nothing to wait for but the stations that are left.
+        let heard = Heard::of(hosts, &self.in_doubt);
+        // No silent host has what a station has lost, or is waited for, so only the stations that are left are.
         if !self.is_bare_majority(hosts)
-            && self.quorum().needs_no_other_host(&Heard::of(hosts, &self.in_doubt), &file.revoked.hosts)
+            && (gives_up_silent_hosts || self.quorum().needs_no_other_host(&heard, &file.revoked.hosts))
         {
             return self.await_info(&stations, CATCHING_UP_TIME, &StationCall::Info, |it| !it.is_spreading);
         }

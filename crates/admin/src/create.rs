@@ -104,7 +104,21 @@ impl Operator {
         };
         // It is not deleted if this fails: it could start, and acknowledge an input, between any look and the deletion.
         let started = self.within(STARTING_TIME, has_committed);
-        started.map(|_| spec).ok_or(OperatorError::Unstarted { session, founders })
+        started.ok_or(OperatorError::Unstarted { session, founders })?;
+        self.await_every_founders_disk(&spec);
+        Ok(spec)
+    }
+
+    /// One that has synced nothing looks emptied after a power cut, and the session would then need an operator. It runs
+    /// without that disk, so one that hangs is not waited for any longer.
+    pub(super) fn await_every_founders_disk(&mut self, spec: &SessionSpec) {
+        let mut unsynced = Vec::from(spec.founders.map(MemberId::host));
+        self.within(USUAL_STARTING_TIME, |operator| {
+            let mut replies =
+                operator.call_each(&unsynced, &Call::Node(Request::AwaitTombstones)).into_iter();
+            unsynced.retain(|_| matches!(replies.next(), Some(Ok(Reply::Node(Response::Pending)))));
+            unsynced.is_empty().then_some(())
+        });
     }
 
     /// The same without waiting. A founder answers before it has synced anything, so a restart may yet lose the session.

@@ -1,7 +1,8 @@
 //! Which sessions exist, and which has a name, even while their crews are silent.
 //!
 //! A name is recorded at every station of its session's site. So any one station of each site can say whether a name is
-//! taken, unless it has restarted, and has yet to hear from hosts that could hold a crew.
+//! taken, unless it has restarted, and has yet to hear from hosts that could hold a crew. Its disk may then be old, so
+//! [other hosts](super::keepers) keep names too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -146,10 +147,15 @@ impl Operator {
 
     /// Adds what stations know of the wanted sessions to a survey, without waiting for any to be refilled.
     pub fn add_records(&mut self, survey: &mut Survey, wanted: Wanted) -> Records {
-        let records = self.read_records(wanted);
+        let records = self.read_records(wanted.clone());
         (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted(&self.cluster.file));
         survey.silent_witnesses = records.silent_witnesses().collect();
         survey.revoked.clone_from(&self.cluster.file.revoked.hosts);
+        let mut kept = self.known_only_to_keepers(survey, &wanted);
+        // A gap already stops commands, and says what to do.
+        let gaps = if kept.is_empty() { Vec::new() } else { self.gaps(survey, &records) };
+        kept.retain(|_, it| it.label.as_ref().is_some_and(|it| gaps.iter().all(|gap| gap.site != it.site)));
+        survey.recorded.extend(kept.clone());
         if !survey.unheld().is_empty() {
             // Those sessions may have been founded since the hosts answered.
             let mut newer = BTreeMap::from_iter(self.survey_of(&survey.answering_in(None)).hosts);
@@ -158,6 +164,11 @@ impl Operator {
             }
             while self.follow_tombstones(survey) {}
         }
+        // Keepers do not hear of closes, so their word counts only if the crew may be hiding.
+        let hiding = BTreeSet::from_iter(
+            survey.unheld().iter().filter(|it| it.silent.len() > CREW / 2).map(|it| it.id),
+        );
+        survey.recorded.retain(|id, _| !kept.contains_key(id) || hiding.contains(id));
         records
     }
 
@@ -270,7 +281,9 @@ impl Operator {
         });
         // Only now, so that a record without founders proves that the session was never founded.
         let claimed = claimed.and_then(|()| self.record(spec.site, session, facts).ensure_all_answered());
-        claimed.inspect_err(|_| self.withdraw_name(spec))
+        claimed.inspect_err(|_| self.withdraw_name(spec))?;
+        self.give_name_to_keepers(spec);
+        Ok(())
     }
 
     /// Where a whole session can hide, which takes a majority of a crew.

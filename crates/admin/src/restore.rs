@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use statite_protocol::wire::{Request, Response, Trace, Wanted};
-use statite_protocol::{Ancestor, HostId, MemberId, Progress, SessionId, SessionSpec, Term};
+use statite_protocol::{Ancestor, Crew, HostId, MemberId, Progress, SessionId, SessionSpec, Term};
 use statite_sky::ProcessId;
 
 use super::{Call, NewSession, Operator, OperatorError, Reply, SessionSurvey, Survey, done};
@@ -22,7 +22,8 @@ pub type WriteBase<'a> = &'a dyn Fn(SessionId, &mut dyn Write) -> io::Result<()>
 #[derive(Debug)]
 pub enum Liveness {
     /// It runs no turn unless an operator resumes it, and cannot once it is closed.
-    Stopped(Option<Progress>),
+    /// It comes with how far it has got, if that is known, and the crew whose history that is of.
+    Stopped(Option<Box<(Progress, Crew)>>),
     /// It is running, or will be again by itself.
     Alive(SessionSurvey),
     /// Hosts that may hold it do not answer, or none has heard of it.
@@ -42,7 +43,7 @@ impl Operator {
             spec.ancestors = ancestors.to_vec();
             operator.upload_base(spec, write_base)
         })?;
-        self.found(spec, Call::FoundFromBase)
+        self.found(spec, Call::FoundFromBase).inspect(|spec| self.await_every_founders_disk(spec))
     }
 
     fn upload_base(
@@ -99,18 +100,18 @@ impl Operator {
                 .filter_map(|(_, trace)| if let Trace::Retired(it) = trace { Some(it) } else { None })
         };
         // A tombstone records progress only if the close was committed.
-        if let Some(progress) = tombstones().find_map(|tombstone| tombstone.progress.clone()) {
-            return Liveness::Stopped(Some(progress));
+        if let Some(reached) = tombstones().find_map(|it| Some((it.progress.clone()?, it.crew.clone()))) {
+            return Liveness::Stopped(Some(reached.into()));
         }
         let surveyed = survey.get(session);
         if let Some(surveyed) = surveyed.clone().filter(SessionSurvey::may_run) {
             return Liveness::Alive(surveyed);
         }
-        let best_informed = surveyed.as_ref().map(|it| it.processes()[0]);
-        if let Some((_, Trace::Held { progress: Some(progress), confirmed: true, .. })) =
-            traces.iter().find(|(host, _)| Some(*host) == best_informed)
+        if let Some(surveyed) = &surveyed
+            && let Some((_, Trace::Held { progress: Some(progress), confirmed: true, .. })) =
+                traces.iter().find(|(host, _)| *host == surveyed.processes()[0])
         {
-            return Liveness::Stopped(Some(progress.clone()));
+            return Liveness::Stopped(Some((progress.clone(), surveyed.status().crew.clone()).into()));
         }
 
         // Any other answer may come from stale disks, while the session runs on hosts that those disks have no

@@ -37,8 +37,10 @@ impl Call {
             other => matches!(
                 other,
                 Self::HasBundle(_)
+                    | Self::CheckParts { .. }
                     | Self::GetBundle(_)
                     | Self::PutAssetPart(_)
+                    | Self::Names(_)
                     | Self::HostInfo
                     | Self::GetConfiguration
                     | Self::ConnectedStations

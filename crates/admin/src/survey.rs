@@ -223,6 +223,12 @@ impl Survey {
             && self.recorded.get(&session.id()).is_none_or(|facts| facts.end == End::Open)
     }
 
+    /// Whether some host remembers a save of this session that its log may not know of.
+    pub fn shows_unlogged_save(&self, session: &SessionSurvey) -> bool {
+        session.holders.iter().any(|(_, held)| held.has_unlogged_save)
+            || self.answering().any(|(_, status)| status.unrecorded_saves.contains(&session.id()))
+    }
+
     /// Like [`find`](Self::find), but takes the start of an id too. This is only for commands that change nothing.
     pub fn look_up(&self, name: &str) -> Result<SessionSurvey, NameError> {
         match self.find(name) {

@@ -3,8 +3,8 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use statite_protocol::Saving;
 use statite_protocol::wire::{Request, Response, Role};
+use statite_protocol::{ProtocolVersion, Saving};
 
 use super::{Call, Operator, OperatorError, Reply, SessionSurvey, Survey};
 
@@ -96,6 +96,16 @@ impl Operator {
             (matches!(reply, Some(Ok(Reply::Node(Response::Done)))) || !session.is_open()).then_some(())
         };
         self.within(time, is_logged).is_some()
+    }
+
+    /// Tells every host of the session's cell of a save that some station has not recorded. Its holders may never return,
+    /// and a close asks every host.
+    pub fn have_save_witnessed(&mut self, session: &SessionSurvey) {
+        if self.cluster.file.protocol >= ProtocolVersion::SEVEN {
+            let mut processes = self.cluster.file.book.processes();
+            processes.retain(|it| it.cell == session.cell);
+            self.call_each(&processes, &Call::WitnessSave(session.id()));
+        }
     }
 
     /// Has the session's holders remember a save until a source has logged it. Returns whether any has that on disk.

@@ -52,7 +52,15 @@ pub enum Event {
         receipt_for: Option<Seq>,
     },
     /// The application was told of a refusal.
-    Refused { client: ClientId, refusal: Refusal },
+    Refused {
+        client: ClientId,
+        refusal: Refusal,
+        /// The record says when it ends, with [`Event::Reopened`]. Otherwise any input that is served ends it.
+        #[serde(default)]
+        until_reopened: bool,
+    },
+    /// The application was told that service is back.
+    Reopened { client: ClientId },
     /// An effect reached the sink. It is not `applied` if its key was a duplicate or its term was stale.
     Effect {
         term: Term,

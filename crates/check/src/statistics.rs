@@ -28,6 +28,19 @@ impl Spread {
         Self::from_quantiles(values.len() as u64, |quantile| values[rank(quantile) - 1])
     }
 
+    /// Raises each quantile to the other's, and keeps the count.
+    pub(crate) fn at_least(self, other: Self) -> Self {
+        let higher = |own: Option<f64>, other: Option<f64>| own.into_iter().chain(other).reduce(f64::max);
+        Self {
+            count: self.count,
+            p50: higher(self.p50, other.p50),
+            p95: higher(self.p95, other.p95),
+            p99: higher(self.p99, other.p99),
+            p999: higher(self.p999, other.p999),
+            max: higher(self.max, other.max),
+        }
+    }
+
     fn from_quantiles(count: u64, value_at: impl Fn(f64) -> f64) -> Self {
         let [p50, p95, p99, p999, max] =
             [0.5, 0.95, 0.99, 0.999, 1.0].map(|q| (count > 0).then(|| value_at(q)));

@@ -26,6 +26,8 @@ pub struct Figures {
     pub inputs: Inputs,
     pub handovers: Handovers,
     pub pause_ms: Spread,
+    #[serde(default)]
+    pub pause_ms_by_cause: BTreeMap<String, Spread>,
     /// By site number.
     pub pause_ms_by_site: Vec<Spread>,
     /// Of planned handovers between hosts that are 20 ms or more apart.
@@ -171,6 +173,7 @@ impl Findings {
             inputs: Inputs { offered: total(|it| it.offered), served: total(|it| it.served) },
             handovers,
             pause_ms: pause::spread(planned()),
+            pause_ms_by_cause: pause::spread_by_cause(&self.handovers),
             pause_ms_by_site: (0..sites)
                 .map(|site| pause::spread(planned().filter(|it| it.site.0 == site)))
                 .collect(),

@@ -27,6 +27,10 @@ pub enum LogFormat {
 pub fn run(format: LogFormat, filter: Targets, serve: impl FnOnce() -> Result<()>) -> Result<ExitCode> {
     end_on_panic();
     start_logging(format, filter);
+    // All of the code then counts as resident, and a debug build has several times as much.
+    if !cfg!(debug_assertions) {
+        statite_sys::map_code_in_huge_pages();
+    }
     let outcome = serve();
     // Both flushing the log and printing an error can block.
     exit_after(LAST_WORDS_S, if outcome.is_ok() { 0 } else { COULD_NOT_RUN });

@@ -67,3 +67,21 @@ fn it_names_a_machine_with_hosts_for_each_minute_and_follows_the_sessions_as_the
     assert!(fullest.iter().all(|machine| (2..12).contains(machine)), "{fullest:?}");
     assert!(fullest.iter().any(|&machine| machine != fullest[0]), "{fullest:?}");
 }
+
+/// Stations took 15 cores in such a run.
+#[test]
+fn it_counts_stations_and_the_ground_grows_to_hold_them() {
+    let line = "scenarios/fleet-150.toml --set duration=330s --set fleet.ground_machines=11 --machines 54";
+    let cores = sizing(line)["run"]["station_cores"].as_f64().unwrap();
+    assert!((0.75..=1.25).contains(&(cores / 15.0)), "{cores}");
+
+    // And 3.7 in this one, mostly for headsets.
+    let cores = sizing("scenarios/full-station.toml")["run"]["station_cores"].as_f64().unwrap();
+    assert!((0.75..=1.25).contains(&(cores / 3.7)), "{cores}");
+
+    let ground = |per_site| {
+        let line = format!("scenarios/fleet-24.toml --set stations.per_site={per_site} --machine cores=4");
+        sizing(&line)["run"]["ground_machines"].as_u64().unwrap()
+    };
+    assert!(ground(2) > ground(0));
+}

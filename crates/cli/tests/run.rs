@@ -83,6 +83,7 @@ fn sessions_move_and_lose_a_source_with_no_wrong_answer() {
     let rows = fs::read_to_string(smoke.0.path().join("handovers.csv")).unwrap().lines().count() as u64;
     let handovers = ["planned", "unplanned"].map(|kind| report["handovers"][kind].as_u64().unwrap());
     assert_eq!(rows, 1 + handovers[0] + handovers[1]);
+    assert!(report["pause_ms_by_cause"]["Planned"]["count"].as_u64() > Some(0));
 }
 
 #[test]

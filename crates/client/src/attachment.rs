@@ -49,7 +49,8 @@ impl Attachment {
         options: Options,
         is_in_hub: bool,
     ) -> (Self, Client) {
-        let (slot, origin) = (transport.lock().add_client(token), Instant::now());
+        let nonce = rand::random();
+        let (slot, origin) = (transport.lock().add_client(token, nonce), Instant::now());
         let (rejection, rejected, pending_hellos, news, outgoing) = Default::default();
         let mut attachment = Self {
             transport,
@@ -64,7 +65,7 @@ impl Attachment {
             news,
             outgoing,
         };
-        let mut client = Client::new(options.start, options.settings, rand::random(), Time::ZERO);
+        let mut client = Client::new(options.start, options.settings, nonce, Time::ZERO);
         attachment.take_news(&mut client, |_, _| ());
         (attachment, client)
     }

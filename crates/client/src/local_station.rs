@@ -1,5 +1,6 @@
 //! What a client needs of the station that it runs in.
 
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -18,7 +19,12 @@ pub trait LocalStation: Send + Sync {
     fn is_rejected(&self) -> bool;
 
     /// Takes these messages. Each is put into `outlet` once it may be shown, which may be at once or never.
-    fn hold(&self, outlet: &Arc<Outlet>, messages: &mut Vec<(SessionId, Slot, Arrival, Unreleased)>);
+    ///
+    /// Returns whether the caller is to call again, with or without messages, when [`link`](Self::link) can be read.
+    fn hold(&self, outlet: &Arc<Outlet>, messages: &mut Vec<(SessionId, Slot, Arrival, Unreleased)>) -> bool;
+
+    /// The socket on which the site's other stations vouch.
+    fn link(&self) -> BorrowedFd<'_>;
 }
 
 /// Where any of a station's threads leaves the messages that it has released for one transport's clients.

@@ -86,7 +86,7 @@ impl Queue {
             .ok()?;
         let waited = wait(ahead).max(self.queue_elsewhere.load(Relaxed));
         self.admitted.fetch_add(bytes, Relaxed);
-        Some((Crossing { leaves: leaves(ahead), took: waited + sending }, waited))
+        Some((Crossing { leaves: leaves(ahead), took: waited + sending, sending }, waited))
     }
 }
 
@@ -96,6 +96,8 @@ pub(crate) struct Crossing {
     pub leaves: Nanos,
     /// The delay to charge it.
     pub took: Nanos,
+    /// The part of that for which the link sends it.
+    pub sending: Nanos,
 }
 
 impl Link {

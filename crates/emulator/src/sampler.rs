@@ -12,8 +12,13 @@ use crate::clock::{Clock, Nanos, SECOND};
 use crate::link::{Class, Link};
 use crate::shared::Shared;
 use crate::trunk::{Load, OwnLoad, PERIOD, TICKS, Trunks};
+use crate::wait::go_first;
 
 pub(crate) fn run(shared: &Shared) {
+    // It holds a trunk while it sends a beacon, and live packets wait for that.
+    if shared.settings.goes_first && shared.trunks.is_some() {
+        go_first();
+    }
     let tick = if shared.trunks.is_some() { PERIOD / TICKS as Nanos } else { PERIOD };
     let mut last = shared.clock.now();
     let mut rates = Rates(VecDeque::from([(last, FxHashMap::default())]));

@@ -46,6 +46,10 @@ pub struct Settings {
     /// Cores that nothing else runs on. If there are any, one live thread polls on each, whatever `live_threads` says.
     pub live_cores: Vec<usize>,
     pub bulk_threads: usize,
+    /// A busy thread that sleeps wakes only this often, so its packets are late by half of this on average.
+    pub beat: Duration,
+    /// Whether live threads that sleep [go first](crate::go_first).
+    pub goes_first: bool,
     /// `None` when everything runs on this machine.
     pub fleet: Option<Fleet>,
 }
@@ -126,6 +130,8 @@ impl Settings {
             live_threads: (cores / 4).clamp(2, 6),
             live_cores: Vec::new(),
             bulk_threads: (cores / 4).clamp(1, 4),
+            beat: Duration::from_micros(50),
+            goes_first: false,
             fleet: None,
         }
     }

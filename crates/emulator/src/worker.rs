@@ -14,8 +14,9 @@ use statite_sky::RouteNumber;
 
 use crate::Lane;
 use crate::address::Endpoint;
-use crate::clock::{MICROSECOND, MILLISECOND, Nanos, nanos};
+use crate::clock::{MILLISECOND, Nanos, nanos};
 use crate::departures::Departure;
+use crate::own_queues::OwnQueues;
 use crate::path::{Mark, Path};
 use crate::path_cache::Paths;
 use crate::port::{Inbox, Port};
@@ -25,17 +26,10 @@ use crate::shared::Shared;
 use crate::tally::Tally;
 use crate::train::{HEADERS, Train};
 use crate::trunk::DueTrain;
+use crate::wait::{Wait, go_first};
 
-/// If the next step is due within this time, a thread sleeps without watching its sockets. A new packet loses nothing
-/// by waiting, since the kernel timestamps it and it has milliseconds of light time ahead. Its sender is spared the
-/// cost of waking the thread.
-const BLIND_SLEEP: Nanos = 250 * MICROSECOND;
-/// The shortest sleep. Deliveries closer together than this share one wake-up.
-const SHORTEST_SLEEP: Nanos = 30 * MICROSECOND;
 /// How often a thread publishes its tally and checks whether it should stop.
 const HOUSEKEEPING: Nanos = 50 * MILLISECOND;
-// An idle thread waits for up to `HOUSEKEEPING`, and must watch its sockets meanwhile.
-const _: () = assert!(SHORTEST_SLEEP <= BLIND_SLEEP && BLIND_SLEEP < HOUSEKEEPING);
 /// The most that one thread keeps in flight: 0.8 s of a 2.5 Gbit/s link.
 const MAX_BYTES_IN_FLIGHT: usize = 256 << 20;
 /// Roughly what a scheduled train costs beyond its bytes.
@@ -68,7 +62,10 @@ pub(crate) struct Worker {
     local: Port,
     trunk: Option<Port>,
     paths: Paths,
+    own_queues: OwnQueues,
     schedule: Schedule<Step>,
+    /// When the step that is being taken was due.
+    step_at: Nanos,
     bytes_in_flight: usize,
     /// The send time of the last packet read. Send times are kept monotonic, so that noise in timestamps cannot reorder
     /// packets.
@@ -90,7 +87,9 @@ impl Worker {
             local,
             trunk,
             paths: Paths::default(),
+            own_queues: OwnQueues::default(),
             schedule: Schedule::new(),
+            step_at: 0,
             bytes_in_flight: 0,
             last_sent: 0,
             last_due: FxHashMap::default(),
@@ -103,19 +102,23 @@ impl Worker {
     pub fn run(mut self) {
         // By default the kernel may oversleep by 50 µs. If it refuses, the record shows the lateness.
         _ = nix::sys::prctl::set_timerslack(1);
+        if self.lane == Lane::Live && self.shared.settings.goes_first {
+            go_first();
+        }
         let mut inbox = Inbox::new();
         while !self.shared.stopping.load(Relaxed) {
+            let began = self.shared.clock.now();
             if self.round(&mut inbox) != Some(BATCH_SIZE) {
-                self.wait();
+                self.wait(began);
             }
         }
     }
 
     /// Returns how many datagrams it received, or `None` if it had no work at all.
     pub fn round(&mut self, inbox: &mut Inbox) -> Option<usize> {
-        let mut worked = self.take_due_steps();
+        // Reading comes first, so that what is waiting joins the trunk datagrams that are about to leave.
         let received = self.receive(inbox);
-        worked |= self.take_due_steps() || received > 0;
+        let worked = self.take_due_steps() || received > 0;
         let now = self.shared.clock.now();
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + HOUSEKEEPING;
@@ -127,21 +130,20 @@ impl Worker {
     fn do_housekeeping(&mut self, now: Nanos) {
         self.last_due.retain(|_, due| *due + HOUSEKEEPING > now);
         self.paths.forget_stale(now);
+        self.own_queues.forget_empty(self.last_sent);
         if let Some(mut record) = self.shared.record.try_lock() {
             self.tally.publish(self.shared.second(now), &mut record);
         }
     }
 
-    fn wait(&self) {
+    fn wait(&self, round_began: Nanos) {
         let now = self.shared.clock.now();
-        match self.schedule.next().map_or(HOUSEKEEPING, |next| next.saturating_sub(now).min(HOUSEKEEPING)) {
-            0 => {}
-            span @ ..=BLIND_SLEEP => std::thread::sleep(Duration::from_nanos(span.max(SHORTEST_SLEEP))),
-            span => {
+        let next_step = self.schedule.next().unwrap_or(Nanos::MAX).min(now + HOUSEKEEPING);
+        match Wait::after_round(round_began, now, next_step, nanos(self.shared.settings.beat)) {
+            Wait::Blind(span) => std::thread::sleep(Duration::from_nanos(span)),
+            Wait::Watching(span) => {
                 let ports = [&self.local, self.trunk.as_ref().unwrap_or(&self.local)];
                 let mut watched = ports.map(|port| PollFd::new(port.as_fd(), PollFlags::POLLIN));
-                // The kernel lets a poll overrun by a thousandth, so end a long poll early and sleep for the rest.
-                let span = if span > 20 * BLIND_SLEEP { span - BLIND_SLEEP } else { span };
                 _ = ppoll(&mut watched, Some(Duration::from_nanos(span).into()), None);
             }
         }
@@ -175,6 +177,7 @@ impl Worker {
         let any = self.schedule.next().is_some_and(|next| next <= now);
         while let Some((at, step)) = self.schedule.take_due(now) {
             self.bytes_in_flight -= step.weight();
+            self.step_at = at;
             match step {
                 Step::Cross(journey) => self.cross(journey, at),
                 Step::Deliver(train) => self.deliver(&train, at),
@@ -251,8 +254,9 @@ impl Worker {
             queue,
         ) {
             Some(crossing) => {
+                let at_least = self.own_queues.cross((link.id, journey.path.class), at, crossing.sending);
                 journey.crossed += 1;
-                journey.cleared += crossing.took;
+                journey.cleared += crossing.took.max(at_least);
                 // After the last queue its time of arrival is known, so it need not wait here.
                 if journey.crossed == journey.path.links.len() {
                     self.add_flight_time(journey);
@@ -329,9 +333,11 @@ impl Worker {
     }
 
     fn ship(&mut self, due_train: &DueTrain, machine: usize) {
-        let Shared { trunks: Some(trunks), clock, .. } = &*self.shared else { return };
+        let Shared { trunks: Some(trunks), clock, settings, .. } = &*self.shared else { return };
         if let Some(datagram) = trunks.ship(machine, self.lane, due_train, clock) {
-            self.plan(clock.now() + trunks.linger(), Step::Flush { machine, datagram });
+            // It has waited in its socket for up to a beat. A thread that is later than that needs fuller datagrams.
+            let since = self.step_at.max(clock.now().saturating_sub(nanos(settings.beat)));
+            self.plan(since + trunks.linger(), Step::Flush { machine, datagram });
         }
     }
 

@@ -29,8 +29,8 @@ impl Clock {
 
     /// The instant of `time`, or `None` for `Time::NEVER`. It is only for waiting: an `Instant` stands still in a suspension.
     pub fn instant(&self, time: Time) -> Option<Instant> {
-        let left = time.since(Time::ZERO).saturating_sub(self.uptime());
-        Instant::now().checked_add(left).filter(|_| time != Time::NEVER)
+        let left = (time != Time::NEVER).then(|| time.since(Time::ZERO).saturating_sub(self.uptime()))?;
+        Instant::now().checked_add(left)
     }
 
     /// How much of the uptime the machine has spent suspended.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
-use statite_protocol::{HostId, Notice, SessionId, Term};
+use statite_protocol::{HostId, MoveCause, Notice, SessionId, Term};
 use statite_sky::{CellId, ProcessId, SkyTime};
 
 use crate::clock::Clock;
@@ -31,6 +31,8 @@ pub(crate) struct SessionHistory {
     pub roles: Roles,
     pub seedings: Seedings,
     pub sources: BTreeMap<Term, HostId>,
+    /// Why each fence was cast, by the term that it would begin and its successor.
+    pub fences: BTreeMap<(Term, HostId), MoveCause>,
 }
 
 /// A host that a trap is blocking, and the notice that triggered the trap.
@@ -60,8 +62,10 @@ impl HostReports {
             history.cell = cell;
             history.roles.note(host, notice);
             history.seedings.note(at, host, notice);
-            if let Notice::TookOver { term, .. } = *notice {
-                history.took_over(term, host);
+            match *notice {
+                Notice::TookOver { term, .. } => history.took_over(term, host),
+                Notice::Fencing { to, at, why } => _ = history.fences.insert((at.term.next(), to), why),
+                _ => {}
             }
         });
     }

@@ -1,6 +1,7 @@
 //! The course of a run: warm up, offer the load under faults, drain, and gather the evidence.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, Scope, ScopedJoinHandle};
@@ -133,8 +134,11 @@ impl<'scope> SessionThreads<'scope> {
             let offer = move || statite_sys::with_block_cache(|| load::offer(world, &sessions, index));
             self.offering.push(named(format!("load-{index}")).spawn_scoped(scope, offer).doing(doing)?);
         }
+        let cores =
+            Arc::new(load::CoresForStarts::new(thread::available_parallelism().map_or(1, usize::from)));
         for (session, checker) in world.sessions.iter().zip(checkers) {
-            let check = || load::check(world, session, checker);
+            let cores = cores.clone();
+            let check = move || load::check(world, session, checker, &cores);
             self.checking
                 .push(named(format!("check-{}", session.number)).spawn_scoped(scope, check).doing(doing)?);
         }

@@ -16,6 +16,8 @@ pub struct Seedings {
     /// Each host's latest seeding.
     open: BTreeMap<HostId, SeedingTimes>,
     done: Vec<(HostId, SeedingTimes)>,
+    /// By when each took over.
+    sources: BTreeMap<SkyTime, HostId>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +43,7 @@ impl Seedings {
             Notice::Fencing { to, why: MoveCause::Planned, .. } => {
                 self.open.entry(to).and_modify(|it| _ = it.fence.get_or_insert((host, at)));
             }
+            Notice::TookOver { .. } => _ = self.sources.insert(at, host),
             Notice::Retired => self.done.extend(self.open.remove_entry(&host)),
             _ => {}
         }
@@ -57,15 +60,44 @@ impl Seedings {
         let all = self.done.iter().copied().chain(self.open.iter().map(|(&host, &it)| (host, it)));
         let seeding = |(host, SeedingTimes { began, urgent, hot, fence }): (HostId, SeedingTimes)| {
             let ended = hot.map(|(at, _)| at).or(fence.map(|(_, at)| at))?;
-            let window = fence.filter(|_| !urgent).and_then(|(source, at)| sky.window(source, site, at));
+            let based = hot.map_or(ended, |(at, catch_up)| at.saturating_sub(catch_up));
+            // With no fence, it was to follow the host that was the source when it had its base.
+            let source = fence.or_else(|| Some((*self.sources.range(..=based).next_back()?.1, based)));
+            let window = source.filter(|_| !urgent).and_then(|(source, at)| sky.window(source, site, at));
             (!disturbed(began, ended)).then(|| Seeding {
                 session,
                 host,
-                based_s: hot.map_or(ended, |(at, catch_up)| at.saturating_sub(catch_up)).as_secs_f64(),
+                based_s: based.as_secs_f64(),
                 hot_s: hot.map(|(at, _)| at.as_secs_f64()),
                 source_sets_s: window.map(|window| window.set.as_secs_f64()),
+                is_unused: fence.is_none(),
             })
         };
         all.filter_map(seeding).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use statite_check::Limits;
+    use statite_protocol::Term;
+    use statite_sky::{SkyConfig, WrittenPass};
+
+    use super::*;
+
+    #[test]
+    fn an_early_seeding_with_no_fence_is_late_only_if_it_misses_both_limits() {
+        let passes = vec![WrittenPass { host: 0, set_s: 100.0, ..WrittenPass::default() }];
+        let sky = SkyConfig { sites: vec!["farm".into()], passes, ..SkyConfig::default() }.build().unwrap();
+        let is_in_time = |(within, hot_at, catch_up)| {
+            let ([within, hot_at, catch_up], mut seedings) =
+                ([within, hot_at, catch_up].map(Duration::from_secs), Seedings::default());
+            seedings.note(SkyTime::ZERO, HostId(0), &Notice::TookOver { term: Term(1), fenced_from: None });
+            seedings.note(SkyTime::ZERO, HostId(1), &Notice::Seeding { donor: HostId(0), within });
+            seedings.note(hot_at, HostId(1), &Notice::Hot { catch_up });
+            seedings.finish(0, SiteId(0), &sky, |_, _| false)[0].judge(&Limits::default()).is_ok()
+        };
+        assert_eq!([(60, 95, 30), (60, 97, 3)].map(is_in_time), [true; 2]);
+        assert_eq!([(60, 97, 30), (60, 120, 30), (0, 50, 5)].map(is_in_time), [false; 3]);
     }
 }

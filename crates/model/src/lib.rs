@@ -11,6 +11,7 @@
 //! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
 //! [`witnesses`] has the stations that must have kept running if a recovery has seen a bad disk.
 //! [`calls`] has the claims by which a service that ignores keys gets a call at most once.
+//! [`seeding`] has the check of the whole state, which keeps a flipped bit from reaching every copy.
 //! [`versions`] has the rule by which a session takes up a new version of the protocol.
 //! [`vouching`] has the outputs that wait at a station, and [`early_notes`] the marks that voters note before the commit.
 //!
@@ -28,6 +29,7 @@ pub mod lease;
 pub mod marks;
 pub mod objections;
 pub mod replicas;
+pub mod seeding;
 pub mod versions;
 pub mod vouching;
 pub mod witnesses;

@@ -28,6 +28,8 @@ pub enum Flaw {
     IgnoreLateClients,
     /// A host gives a confirmed crew whatever it does not know to be committed (R220).
     OverwriteTheRest,
+    /// A crew that a disk has stopped does not store that (R2902).
+    ForgetProofs,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -102,6 +104,8 @@ pub enum Step {
     /// The host runs on the backup, and later gets its own disk again.
     Unmount(usize),
     Mount,
+    /// The disk that has shown a loss is lost itself, and the crew is recovered.
+    LoseTheProof,
     Reform {
         term: u8,
     },
@@ -191,6 +195,13 @@ impl ObjectionsModel {
                 let disk = world.unmounted?;
                 world.unmounted = self.join(world, disk).is_none().then_some(disk);
             }
+            (Step::LoseTheProof, Phase::Disputed) => {
+                world.unmounted.take()?;
+                world.spared &= world.on_disks();
+                if self.has(Flaw::ForgetProofs) {
+                    world.phase = Stopped;
+                }
+            }
             (Step::Reform { term }, Stopped) => {
                 require(
                     world.crew.recovery < self.recoveries && world.disks.iter().all(|it| it.term < term),
@@ -235,7 +246,18 @@ impl Model for ObjectionsModel {
 
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Deliver, BackUp, Stop, Rot, Mount, HearOfTheRecovery, Hello, Lie, Confirm]);
+        steps.extend([
+            Deliver,
+            BackUp,
+            Stop,
+            Rot,
+            Mount,
+            LoseTheProof,
+            HearOfTheRecovery,
+            Hello,
+            Lie,
+            Confirm,
+        ]);
         steps.extend((0..3).flat_map(|it| [Commit { without: it }, WriteDown(it), PutBack(it), Unmount(it)]));
         steps.extend((1..=self.recoveries).map(|term| Reform { term }));
     }

@@ -19,6 +19,7 @@ fn every_rule_is_needed() {
         (Flaw::IgnoreLateDisks, PROOF_STOPS_IT),
         (Flaw::IgnoreLateClients, PROOF_STOPS_IT),
         (Flaw::OverwriteTheRest, LAST_COPY_KEPT),
+        (Flaw::ForgetProofs, PROOF_STOPS_IT),
     ] {
         let verdict = check(ObjectionsModel { flaw: Some(flaw), ..MODEL }, 2);
         assert_eq!(

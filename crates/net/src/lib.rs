@@ -59,7 +59,7 @@ pub use address::{AddressBook, AddressRule, HostAddress, Plane};
 pub use certificate::{Certificate, Fingerprint};
 pub use config::Config;
 pub use endorsement::Endorsement;
-pub use endpoint::{BindError, Duplicate, Endpoint, Forwarding, SendError, wait_any};
+pub use endpoint::{BindError, Duplicate, Endpoint, Forwarding, SendError, wait_any, wait_any_beside};
 pub use event::{Event, Peer, Slot, TokenEvent};
 pub use fragments::MAX_DATAGRAM;
 pub use identity::{Grant, Identity};

@@ -15,7 +15,7 @@ use std::time::Duration;
 use self::kept::KeptAnswers;
 use self::verdict::{Overlap, Verdict, judge};
 use crate::ledger::REJECTED_FROM;
-use crate::wire::{CallState, KeptAnswer, SlowRequests, StuckCall};
+use crate::wire::{CallState, Doubt, KeptAnswer, SlowRequests, StuckCall};
 use crate::{Call, HostId, Rejected, RequestId, Seq, ServiceAnswer, Term, Time};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -103,6 +103,20 @@ impl Ago {
 }
 
 impl Attempts {
+    /// For a call that an earlier source has let go of, or has been lost with.
+    pub fn taking_over(now: Time, term: Term, call: Seq, doubt: Doubt) -> Self {
+        let mut attempts = Self { effect: call, began: Some(Ago(Duration::ZERO, now)), ..Self::default() };
+        attempts.begin_term(now, term, || call);
+        (attempts.doubt, attempts.heard.unexplained) = (Some((call, Ago(doubt.age, now))), doubt.status);
+        attempts
+    }
+
+    /// What the next source needs in order to [take over](Self::taking_over) a call that has no request open.
+    pub fn doubt(&self, now: Time) -> Doubt {
+        let age = self.doubt.map_or(LONGEST_REQUEST, |(_, since)| since.age(now));
+        Doubt { age, status: self.heard.unexplained }
+    }
+
     /// Unless a fence has said otherwise, an earlier source may have been calling any effect up to `last`.
     pub fn begin_term(&mut self, now: Time, term: Term, last: impl FnOnce() -> Seq) {
         if std::mem::replace(&mut self.term, term) != term {

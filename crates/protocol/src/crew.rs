@@ -115,6 +115,13 @@ impl Crew {
         next
     }
 
+    /// Whether this history may lack work that was acknowledged after the recovery in the term `reformed`, which is zero for
+    /// the session's start. A recovery's term can be below those of the history that it gives up.
+    pub fn has_loss_after(&self, reformed: Term) -> bool {
+        let is_in_history = self.gaps.iter().any(|&(_, term)| term == reformed);
+        self.loss_accepted > reformed || (self.loss_accepted > Term(0) && !is_in_history)
+    }
+
     pub fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
     }

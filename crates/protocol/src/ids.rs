@@ -95,8 +95,23 @@ impl fmt::Display for Position {
 }
 
 /// The hash of a session's [`SessionSpec`](crate::SessionSpec).
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub [u8; 16]);
+
+/// The order of the bytes. The derived one calls `memcmp`, several times for each message that looks up its session.
+impl Ord for SessionId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for SessionId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl SessionId {
     pub fn hash_of(bytes: &[u8]) -> Self {

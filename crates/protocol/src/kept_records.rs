@@ -137,6 +137,7 @@ mod tests {
             site: None,
             is_settled: true,
             is_proven: true,
+            deleted_log: None,
         };
         Stored::Retired { session: spec().id(), tombstone: wire::encode(&tombstone) }
     }

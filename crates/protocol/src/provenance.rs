@@ -9,7 +9,12 @@ const COPIES_REMEMBERED: usize = 32;
 
 /// Oldest first. It is part of a base, so it follows the state to disks and to other hosts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Provenance(Vec<Load>);
+pub struct Provenance {
+    loads: Vec<Load>,
+    /// Only for a copy that has diverged: where the last [check](crate::StateCheck) began that it had passed.
+    #[serde(default, with = "crate::wire::since7")]
+    passed_from: Index,
+}
 
 /// The copy with this tag took the state as of this entry.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,35 +26,41 @@ struct Load {
 impl Provenance {
     pub(crate) fn note_load(&mut self, tag: u64, at: Index) {
         // A delta sync that failed gives a copy its own state back.
-        if self.0.last().is_none_or(|last| last.tag != tag) {
-            self.0.drain(..self.0.len().saturating_sub(COPIES_REMEMBERED - 1));
-            self.0.push(Load { tag, at });
+        if self.loads.last().is_none_or(|last| last.tag != tag) {
+            self.loads.drain(..self.loads.len().saturating_sub(COPIES_REMEMBERED - 1));
+            self.loads.push(Load { tag, at });
         }
     }
 
+    pub(crate) fn having_passed(&self, check: &crate::StateCheck) -> Self {
+        Self { passed_from: check.passed_from, ..self.clone() }
+    }
+
     /// Whether this state has all the past that the two have in common, so that no one fault can be in them and not in it.
+    /// Passing a check that began after they parted shows that too.
     pub(crate) fn is_outvoted_by(&self, one: &Self, other: &Self) -> bool {
         let forgotten_until = one.forgotten_until().max(other.forgotten_until());
         [(one, other), (other, one)].into_iter().any(|(one, other)| {
             let own = one.parting_from(self);
             match one.parting_from(other) {
-                None => forgotten_until.is_none_or(|until| own.is_some_and(|(_, at)| at > until)),
-                theirs => own > theirs,
+                None => forgotten_until
+                    .is_none_or(|until| until < self.passed_from || own.is_some_and(|(_, at)| at > until)),
+                theirs @ Some((_, at)) => own > theirs || at < self.passed_from,
             }
         })
     }
 
     /// The place in this list of the last copy that both came through, and the entry at which the first of them left it.
     fn parting_from(&self, other: &Self) -> Option<(usize, Index)> {
-        self.0.iter().enumerate().rev().find_map(|(here, load)| {
-            let there = other.0.iter().position(|it| it == load)?;
-            let next = self.0.get(here + 1).into_iter().chain(other.0.get(there + 1));
+        self.loads.iter().enumerate().rev().find_map(|(here, load)| {
+            let there = other.loads.iter().position(|it| it == load)?;
+            let next = self.loads.get(here + 1).into_iter().chain(other.loads.get(there + 1));
             Some((here, next.map(|it| it.at).min()?))
         })
     }
 
     fn forgotten_until(&self) -> Option<Index> {
-        self.0.first().filter(|_| self.0.len() >= COPIES_REMEMBERED).map(|oldest| oldest.at)
+        self.loads.first().filter(|_| self.loads.len() >= COPIES_REMEMBERED).map(|oldest| oldest.at)
     }
 }
 
@@ -84,10 +95,20 @@ mod tests {
     }
 
     #[test]
+    fn a_shared_past_does_not_count_if_the_third_has_passed_a_check_since() {
+        let [a, b, _] = founders();
+        let checked = |from| Provenance { passed_from: Index(from), ..b.clone() };
+        assert_eq!(
+            [9, 10, 11].map(|it| checked(it).is_outvoted_by(&a, &seeded(&a, 4, 10))),
+            [false, false, true]
+        );
+    }
+
+    #[test]
     fn a_past_that_is_forgotten_may_have_been_shared() {
         let [a, b, _] = founders();
         let far = (10..100).fold(a.clone(), |donor, it| seeded(&donor, it, it));
-        assert_eq!(far.0.len(), COPIES_REMEMBERED);
+        assert_eq!(far.loads.len(), COPIES_REMEMBERED);
         assert!(!b.is_outvoted_by(&a, &far));
         assert!(seeded(&a, 200, 200).is_outvoted_by(&a, &far));
     }

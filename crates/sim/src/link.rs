@@ -110,7 +110,7 @@ impl World {
     }
 
     fn on_release(&mut self, station: usize, release: Release) -> Checked {
-        let Release { session, client: terminal, from, rank, awaited, message, word } = release;
+        let Release { session, client: terminal, from, rank, awaited, message, addressee, word } = release;
         let has_synced =
             |&number: &u32| self.link.synced.get(&(session, number, rank.generation)) >= Some(&rank.end);
         ensure!(
@@ -137,10 +137,12 @@ impl World {
             self.session(session)?.note_service(client, now);
         }
         let end = End::AtStation { terminal, station };
-        self.post(end, End::Host(from), Topic::Other, ClientMessage::Released(word), |message| {
-            let input = Input::Client { site, session, client, message };
-            Event::Host { host: from, boot: None, event: HostEvent::Input(input) }
-        });
+        if addressee == self.terminals[terminal].nonce() {
+            self.post(end, End::Host(from), Topic::Other, ClientMessage::Released(word), |message| {
+                let input = Input::Client { site, session, client, message };
+                Event::Host { host: from, boot: None, event: HostEvent::Input(input) }
+            });
+        }
         self.on_terminal_event(terminal, TerminalEvent::Message { from, message: Box::new(message) })
     }
 }

@@ -26,6 +26,8 @@ pub struct Release {
     pub rank: Rank,
     pub awaited: Vec<u32>,
     pub message: HostMessage,
+    /// See [`Shown::addressee`](statite_protocol::wire::Shown::addressee).
+    pub addressee: u64,
     pub word: Released,
 }
 
@@ -159,7 +161,8 @@ impl<P: Clone> SimulatedStation<P> {
         let mut released = Vec::new();
         if let Some(station) = &self.process {
             self.held.release(now, station, |&client, (session, from, rank, awaited), shown, word| {
-                released.push(Release { session, client, from, rank, awaited, message: shown.into(), word })
+                let (addressee, message) = (shown.addressee(), shown.into());
+                released.push(Release { session, client, from, rank, awaited, message, addressee, word })
             });
         }
         released

@@ -126,6 +126,11 @@ impl Bookings {
         self.by_session.get(&session).map(|booking| &**booking)
     }
 
+    /// How many other sessions have bookings.
+    pub(crate) fn others_than(&self, session: u64) -> usize {
+        self.by_session.len() - usize::from(self.by_session.contains_key(&session))
+    }
+
     /// Each session whose log crosses `link`, and its bytes per second.
     pub(crate) fn logs_on(&self, link: LinkId) -> &[(u64, u64)] {
         self.logs.get(&link).map_or(&[], Vec::as_slice)

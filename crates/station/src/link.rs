@@ -5,18 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nix::poll::{PollFd, PollFlags, ppoll};
 use statite_admin::LinkState;
 use statite_cluster::Cluster;
 use statite_net::{BindError, Config, Credential, Endpoint, Event, Peer, StationId};
-use statite_sys::{Slices, prefer};
-
-use crate::witness::Witness;
+use statite_protocol::wire::{self, Vouch};
 
 /// An idle link carries an empty datagram this often.
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
@@ -24,6 +21,11 @@ const CUT_AFTER: Duration = Duration::from_secs(1);
 const CALL_EVERY: Duration = Duration::from_millis(500);
 /// A link that has never been up is not reported as cut for this long.
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+/// So many are sure to fit one packet.
+const VOUCHES_AT_ONCE: usize = 24;
+
+/// What has arrived, each list with its sender's number.
+pub(crate) type Vouches = Vec<(u32, Vec<Vouch>)>;
 
 #[derive(Clone, Debug, Default)]
 pub struct LinkSettings {
@@ -34,10 +36,10 @@ pub struct LinkSettings {
     pub addresses: BTreeMap<u32, SocketAddr>,
 }
 
-/// One thread reads it, and any may send on it.
+/// It has no thread. The dish's reads it in each round, and so does any whose clients wait for a vouch.
 pub(crate) struct SiteLink {
     state: Mutex<State>,
-    /// The endpoint's socket, on which the reader sleeps without the lock.
+    /// The endpoint's socket, on which readers sleep without the lock.
     socket: OwnedFd,
 }
 
@@ -57,13 +59,9 @@ struct Other {
     call_at: Instant,
 }
 
-/// Runs until the station stops.
-pub(crate) fn run(witness: &Witness) {
-    prefer(Slices::Short);
-    let mut messages = Vec::new();
-    while witness.on_link(messages.drain(..)) {
-        witness.link.wait();
-        witness.link.receive(&mut messages);
+impl AsFd for SiteLink {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 
@@ -133,9 +131,12 @@ impl SiteLink {
     }
 
     /// To each of the others that is connected.
-    pub fn send(&self, messages: impl Iterator<Item = Bytes>) {
+    pub fn send(&self, vouches: &[Vouch]) {
+        if vouches.is_empty() {
+            return;
+        }
         let State { endpoint, others, .. } = &mut *self.lock();
-        for bytes in messages {
+        for bytes in vouches.chunks(VOUCHES_AT_ONCE).map(|it| wire::encode(&it)) {
             for &id in others.keys() {
                 let _ = endpoint.send_datagram(Peer::Station(id), &bytes);
             }
@@ -143,32 +144,20 @@ impl SiteLink {
         endpoint.flush();
     }
 
-    /// Sends what is due, and sleeps until a packet comes or more is due.
-    fn wait(&self) {
+    /// Sends what is due, and returns when it must be called again at the latest.
+    pub fn flush(&self) -> Instant {
         let mut state = self.lock();
         state.flush(Instant::now());
-        let until = state.endpoint.next_deadline().into_iter().fold(state.heartbeat_at, Instant::min);
-        drop(state);
-        let timeout = until.saturating_duration_since(Instant::now()).into();
-        // The one error to expect is a signal.
-        let _ = ppoll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)], Some(timeout), None);
+        state.endpoint.next_deadline().into_iter().fold(state.heartbeat_at, Instant::min)
     }
 
-    /// Appends what has arrived, each with its sender's number.
-    fn receive(&self, messages: &mut Vec<(u32, Bytes)>) {
-        let (State { endpoint, others, events, .. }, now) = (&mut *self.lock(), Instant::now());
-        endpoint.receive(events);
-        for event in events.drain(..) {
-            let (id, bytes) = match event {
-                Event::Datagram { from: Peer::Station(id), bytes, .. } => (id, bytes),
-                Event::Connected(Peer::Station(id)) => (id, Bytes::new()),
-                _ => continue,
-            };
-            if let Some(other) = others.get_mut(&id) {
-                other.heard_at = Some(now);
-                messages.extend((!bytes.is_empty()).then_some((id.number, bytes)));
-            }
-        }
+    pub fn receive(&self) -> Vouches {
+        self.lock().receive()
+    }
+
+    /// `None` if another thread is using the link. That one may have lost its core in a system call.
+    pub fn try_receive(&self) -> Option<Vouches> {
+        self.state.try_lock().ok().map(|mut it| it.receive())
     }
 
     pub fn states(&self) -> BTreeMap<u32, LinkState> {
@@ -187,6 +176,23 @@ impl SiteLink {
 }
 
 impl State {
+    fn receive(&mut self) -> Vouches {
+        let (Self { endpoint, others, events, .. }, now, mut messages) = (self, Instant::now(), Vec::new());
+        endpoint.receive(events);
+        for event in events.drain(..) {
+            let (id, bytes) = match event {
+                Event::Datagram { from: Peer::Station(id), bytes, .. } => (id, bytes),
+                Event::Connected(Peer::Station(id)) => (id, Bytes::new()),
+                _ => continue,
+            };
+            if let Some(other) = others.get_mut(&id) {
+                other.heard_at = Some(now);
+                messages.extend(wire::decode(&bytes).ok().map(|it| (id.number, it)));
+            }
+        }
+        messages
+    }
+
     fn flush(&mut self, now: Instant) {
         let is_beat_due = now >= self.heartbeat_at;
         if is_beat_due {

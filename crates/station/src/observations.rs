@@ -1,4 +1,4 @@
-//! What a station sees of its site, beside its records. It is only reported, and decides nothing.
+//! What a station sees of its site, beside its records. Nothing that it answers depends on that.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
@@ -26,13 +26,15 @@ impl Observations {
         Self { meters, connected_hosts, noted_at, started_at: Instant::now() }
     }
 
-    pub fn on_message(&self, ToStation { session, request }: &ToStation) {
-        if let HostRequest::Note { .. } | HostRequest::Refill(_) = request {
-            let mut noted_at = self.noted_at.lock();
-            if noted_at.insert(*session, Instant::now()).is_none() {
-                noted_at.retain(|_, at| at.elapsed() < LONGEST_SILENCE);
-            }
+    /// If it is a note, returns the time since the session's last.
+    pub fn on_message(&self, ToStation { session, request }: &ToStation) -> Option<Duration> {
+        let (HostRequest::Note { .. } | HostRequest::Refill(_)) = request else { return None };
+        let mut noted_at = self.noted_at.lock();
+        let last = noted_at.insert(*session, Instant::now());
+        if last.is_none() {
+            noted_at.retain(|_, at| at.elapsed() < LONGEST_SILENCE);
         }
+        last.map(|at| at.elapsed())
     }
 
     /// For how long no source of the session has been heard. One that runs sends a note every second.

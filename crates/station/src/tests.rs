@@ -43,6 +43,7 @@ fn the_directory_stays_small_and_keeps_every_sessions_last_grant() {
         let is_of_this_round = |action: &StationAction<Sender>| matches!(action, StationAction::Send { message: FromStation::Record { report, .. }, .. } if report.record.generation == Term::FIRST_GENERATION + round);
         while !station.witness.exchange(busy()).unwrap().iter().any(is_of_this_round) {
             assert!(Instant::now() < give_up, "round {round} was never synced");
+            station.witness.wake_dish();
             thread::sleep(Duration::from_millis(5));
         }
     }

@@ -1,32 +1,29 @@
-//! The station's state machine and its file, behind one lock.
+//! The station's state machine, behind one lock. Whoever holds that makes no system call, and so keeps it for microseconds.
 
 use std::ops::Bound;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use statite_client::{Arrival, LocalStation, Outlet};
 use statite_cluster::{Cluster, Stamp};
 use statite_net::{Credential, ProcessId, Slot, Waker};
-use statite_protocol::wire::{self, StartId, Unreleased};
+use statite_protocol::wire::{StartId, Unreleased};
 use statite_protocol::{
-    HeldCounts, HeldMessages, Initialization, SessionId, Station, StationAction, StationInput,
-    StationReadiness, Ticket, Time,
+    HeldCounts, HeldMessages, Initialization, Rank, SessionId, Station, StationAction, StationInput,
+    StationReadiness, StationRecord, Ticket, Time,
 };
 
 use crate::comparison::AnswersFor;
 use crate::departures::Departures;
 use crate::error::StationError;
-use crate::link::SiteLink;
-use crate::records::{RecordFile, Records};
+use crate::link::{SiteLink, Vouches};
+use crate::records::Records;
 
 /// How many records are copied to a new file at a time. Clients wait meanwhile.
 const COPIED_AT_ONCE: usize = 1024;
-
-/// So many are sure to fit one packet.
-const VOUCHES_AT_ONCE: usize = 24;
 
 const POISONED: &str = "no thread panics with the lock";
 
@@ -38,11 +35,16 @@ pub(crate) struct Sender {
     pub operator: Option<u64>,
 }
 
+/// See [`StationAction::Write`].
+pub(crate) struct Write {
+    pub records: Vec<(SessionId, StationRecord)>,
+    pub marks: Vec<(SessionId, Rank)>,
+}
+
 /// The part of a station that its threads and its clients share.
 pub struct Witness {
     /// Not `parking_lot`'s, which can hand the lock to a sleeping thread. Every note then waits until that has a core.
     state: Mutex<State>,
-    sync_wanted: Condvar,
     stopped: Condvar,
     dish: Waker,
     pub(crate) link: SiteLink,
@@ -63,8 +65,9 @@ struct State {
     station: Station<Sender>,
     /// A client is known by the address of its outlet, and its slot there.
     held: HeldMessages<(usize, Slot), (Arc<Outlet>, Arrival)>,
-    file: RecordFile,
-    written: Ticket,
+    /// They wait for the next sync, in order. The ticket is the last one's.
+    unwritten: Vec<Write>,
+    ticket: Ticket,
     needs_sync: bool,
     /// For the thread that talks to hosts.
     to_send: Vec<StationAction<Sender>>,
@@ -77,15 +80,15 @@ impl Witness {
     pub(crate) fn new(
         credential: Credential,
         cluster: Cluster,
-        (records, file): (Records, RecordFile),
+        records: Records,
         dish: Waker,
         link: SiteLink,
     ) -> Self {
         let state = State {
             station: Station::new(StartId(rand::random()), records),
             held: HeldMessages::default(),
-            file,
-            written: Ticket(0),
+            unwritten: Vec::new(),
+            ticket: Ticket(0),
             needs_sync: false,
             to_send: Vec::new(),
             is_running: true,
@@ -94,7 +97,6 @@ impl Witness {
         };
         Self {
             state: state.into(),
-            sync_wanted: Condvar::new(),
             stopped: Condvar::new(),
             dish,
             link,
@@ -127,25 +129,22 @@ impl Witness {
     ) -> Option<Vec<StationAction<Sender>>> {
         let (mut state, now) = (self.lock(), self.now());
         inputs.for_each(|input| state.station.handle(now, input));
-        let to_send = self.act(&mut state).then(|| std::mem::take(&mut state.to_send));
+        state.poll(now);
+        let to_send = state.is_running.then(|| std::mem::take(&mut state.to_send));
         self.release(state);
         to_send
     }
 
-    /// Takes what the site's other stations have sent. Returns false once the station has stopped.
-    pub(crate) fn on_link(&self, messages: impl Iterator<Item = (u32, Bytes)>) -> bool {
-        let (mut state, now) = (self.lock(), self.now());
-        for (from, bytes) in messages {
-            if let Ok(vouches) = wire::decode(&bytes) {
-                state.station.handle(now, StationInput::Vouches { from, vouches });
-            }
+    /// Takes what the site's other stations have sent.
+    pub(crate) fn on_link(&self, heard: Vouches) {
+        if !heard.is_empty() {
+            let mut state = self.lock();
+            state.on_link(self.now(), heard);
+            self.release(state);
         }
-        let is_running = state.is_running;
-        self.release(state);
-        is_running
     }
 
-    /// Tells the other stations what this one vouches for, and gives clients what may now be shown. The threads that this
+    /// Gives clients what may now be shown, and tells the other stations what this one vouches for. The threads that this
     /// wakes do not find the lock taken.
     fn release(&self, mut state: MutexGuard<'_, State>) {
         let State { station, held, is_running: true, .. } = &mut *state else { return };
@@ -155,9 +154,7 @@ impl Witness {
             outlets.push(outlet);
         });
         drop(state);
-        if !vouches.is_empty() {
-            self.link.send(vouches.chunks(VOUCHES_AT_ONCE).map(|it| wire::encode(&it)));
-        }
+        self.link.send(&vouches);
         outlets.iter().for_each(|it| it.wake());
     }
 
@@ -165,70 +162,47 @@ impl Witness {
         self.lock().held.counts()
     }
 
-    /// Returns whether the station is still running, and so has written everything.
-    fn act(&self, state: &mut State) -> bool {
-        let mut actions = Vec::new();
-        state.station.poll(self.now(), &mut actions);
-        for action in actions {
-            match action {
-                _ if !state.is_running => {}
-                StationAction::Write { ticket, records, marks } => {
-                    match state.file.append(records.iter().map(|(session, record)| (session, record)), marks)
-                    {
-                        Ok(()) => {
-                            (state.written, state.needs_sync) = (ticket, true);
-                            self.sync_wanted.notify_one();
-                        }
-                        Err(failure) => self.end(state, Some(failure)),
-                    }
-                }
-                action => state.to_send.push(action),
-            }
-        }
-        state.is_running
-    }
-
-    /// Waits for a write that no sync has begun to cover. Returns false once the station has stopped.
-    pub(crate) fn wait_until_sync_is_due(&self) -> bool {
-        let is_idle = |state: &mut State| state.is_running && !std::mem::take(&mut state.needs_sync);
-        self.sync_wanted.wait_while(self.lock(), is_idle).expect(POISONED).is_running
+    pub(crate) fn is_sync_due(&self) -> bool {
+        self.lock().needs_sync
     }
 
     pub(crate) fn ask_for_sync(&self) {
         self.lock().needs_sync = true;
-        self.sync_wanted.notify_one();
+        self.dish.wake();
     }
 
-    /// The file as it is now, and the last write that it has.
-    pub(crate) fn written(&self) -> (RecordFile, Ticket) {
-        let state = self.lock();
-        (state.file.clone(), state.written)
+    pub(crate) fn wake_dish(&self) {
+        self.dish.wake();
     }
 
-    pub(crate) fn on_synced(&self, ticket: Ticket) {
+    /// With the ticket that their sync will cover. `None` once the station has stopped.
+    pub(crate) fn take_writes(&self) -> Option<(Vec<Write>, Ticket)> {
         let mut state = self.lock();
-        state.station.handle(self.now(), StationInput::Synced(ticket));
-        let has_answers = self.act(&mut state) && !state.to_send.is_empty();
+        state.needs_sync = false;
+        state.is_running.then(|| (std::mem::take(&mut state.unwritten), state.ticket))
+    }
+
+    /// The answers that waited for it leave with the next [`exchange`](Self::exchange).
+    pub(crate) fn on_synced(&self, ticket: Ticket) {
+        let (mut state, now) = (self.lock(), self.now());
+        state.station.handle(now, StationInput::Synced(ticket));
+        state.poll(now);
         self.release(state);
-        if has_answers {
-            self.dish.wake();
-        }
     }
 
-    pub(crate) fn replace_file(&self, new: RecordFile) -> RecordFile {
-        std::mem::replace(&mut self.lock().file, new)
-    }
-
-    /// Writes the next few sessions' records again. Returns the last of those sessions, if there may be more.
-    pub(crate) fn copy_records_after(
-        &self,
-        copied: Option<SessionId>,
-    ) -> Result<Option<SessionId>, StationError> {
-        let State { station, file, .. } = &mut *self.lock();
-        let mut left =
+    /// Has the next few sessions' records written again. Returns the last of those sessions, if there may be more.
+    pub(crate) fn copy_records_after(&self, copied: Option<SessionId>) -> Option<SessionId> {
+        let State { station, unwritten, .. } = &mut *self.lock();
+        let left =
             station.records().range((copied.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        file.append(left.clone().take(COPIED_AT_ONCE), Vec::new())?;
-        Ok(left.nth(COPIED_AT_ONCE - 1).map(|(&session, _)| session))
+        let records = Vec::from_iter(left.take(COPIED_AT_ONCE).map(|(&session, it)| (session, it.clone())));
+        let last = records.get(COPIED_AT_ONCE - 1).map(|&(session, _)| session);
+        unwritten.push(Write { records, marks: Vec::new() });
+        last
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.lock().is_running
     }
 
     /// With their names.
@@ -284,14 +258,11 @@ impl Witness {
     }
 
     pub(crate) fn stop(&self, failure: Option<StationError>) {
-        self.end(&mut self.lock(), failure);
-    }
-
-    fn end(&self, state: &mut State, failure: Option<StationError>) {
+        let mut state = self.lock();
         if std::mem::take(&mut state.is_running) {
             state.failure = failure;
         }
-        self.sync_wanted.notify_all();
+        drop(state);
         self.stopped.notify_all();
         self.dish.wake();
     }
@@ -324,6 +295,28 @@ impl Witness {
     }
 }
 
+impl State {
+    fn poll(&mut self, now: Time) {
+        let mut actions = Vec::new();
+        self.station.poll(now, &mut actions);
+        for action in actions {
+            match action {
+                StationAction::Write { ticket, records, marks } => {
+                    self.unwritten.push(Write { records, marks });
+                    (self.ticket, self.needs_sync) = (ticket, true);
+                }
+                action => self.to_send.push(action),
+            }
+        }
+    }
+
+    fn on_link(&mut self, now: Time, heard: Vouches) {
+        for (from, vouches) in heard {
+            self.station.handle(now, StationInput::Vouches { from, vouches });
+        }
+    }
+}
+
 impl LocalStation for Witness {
     fn credential(&self) -> Credential {
         self.credential.lock().clone()
@@ -333,12 +326,19 @@ impl LocalStation for Witness {
         self.is_rejected.load(Relaxed)
     }
 
-    fn hold(&self, outlet: &Arc<Outlet>, messages: &mut Vec<(SessionId, Slot, Arrival, Unreleased)>) {
-        let (mut state, now) = (self.lock(), self.now());
+    fn hold(&self, outlet: &Arc<Outlet>, messages: &mut Vec<(SessionId, Slot, Arrival, Unreleased)>) -> bool {
+        // Vouches wake nobody between syncs, so those that these messages need may not have been read.
+        let (heard, address) = (self.link.try_receive(), Arc::as_ptr(outlet).addr());
+        let (could_read, mut state, now) = (heard.is_some(), self.lock(), self.now());
+        state.on_link(now, heard.unwrap_or_default());
         for (session, slot, arrival, message) in messages.drain(..) {
-            let client = (Arc::as_ptr(outlet).addr(), slot);
-            state.held.hold(now, (session, client), message, (outlet.clone(), arrival));
+            state.held.hold(now, (session, (address, slot)), message, (outlet.clone(), arrival));
         }
         self.release(state);
+        could_read && self.lock().held.clients().any(|&(outlet, _)| outlet == address)
+    }
+
+    fn link(&self) -> BorrowedFd<'_> {
+        self.link.as_fd()
     }
 }

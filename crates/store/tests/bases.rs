@@ -188,6 +188,7 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
         site: None,
         is_settled: true,
         is_proven: true,
+        deleted_log: None,
     });
     store.log.submit(Ticket(1), vec![(SESSION, Write::Retire(tombstone))], Duration::ZERO).unwrap();
     assert!(matches!(syncs.recv(), Ok(LogEvent::Synced(_))));

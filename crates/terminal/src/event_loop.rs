@@ -16,7 +16,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use parking_lot::Mutex;
 use slab::Slab;
-use statite_client::{ClientSettings, Hub};
+use statite_client::{CellId, ClientSettings, Hub};
 use statite_sys::{Slices, prefer, with_block_cache};
 
 use crate::Shared;
@@ -26,8 +26,7 @@ use crate::messages::Code;
 use crate::opening::{Headset, Opening};
 use crate::socket::End;
 
-/// A loop is filled before another is started, since each costs the hosts a packet in every tick. This many headsets
-/// of the reference load take about half of a core. With a loop on each core, they are filled further.
+/// This many headsets of the reference load take about half of a core. With a loop on each core, they are filled further.
 const HEADSETS_PER_LOOP: usize = 16;
 const EVENTS_AT_ONCE: usize = 512;
 const NEW_HEADSET: Token = Token(usize::MAX);
@@ -36,6 +35,8 @@ const NEW_HEADSET: Token = Token(usize::MAX);
 pub(crate) struct Loops(Mutex<Vec<Handle>>);
 
 struct Handle {
+    /// That of the headset with which it last ceased to be empty.
+    cell: CellId,
     arrivals: Sender<(Headset, Opening)>,
     waker: Waker,
     headsets: Arc<AtomicUsize>,
@@ -56,25 +57,38 @@ impl Loops {
     pub fn take(&self, headset: Headset, opening: Opening, shared: &Arc<Shared>) {
         let mut loops = self.0.lock();
         loops.retain(|it| !it.thread.is_finished());
-        let has_room = |it: &&Handle| it.headsets.load(Relaxed) < HEADSETS_PER_LOOP;
-        if !loops.iter().any(|it| has_room(&it))
-            && loops.len() < thread::available_parallelism().map_or(1, usize::from)
-        {
-            match EventLoop::start(shared.clone()) {
+        let cell = opening.grant.cell;
+        let loads = Vec::from_iter(loops.iter().map(|it| (it.cell, it.headsets.load(Relaxed))));
+        let place = choose_loop(&loads, cell, thread::available_parallelism().map_or(1, usize::from));
+        if place == loops.len() {
+            match EventLoop::start(shared.clone(), cell) {
                 Ok(handle) => loops.push(handle),
                 Err(error) => return headset.close(Code::Unavailable.because(error).into()),
             }
         }
-        let chosen = loops.iter().find(has_room).or(loops.iter().min_by_key(|it| it.headsets.load(Relaxed)));
-        let chosen = chosen.expect("one has been started if there was none");
-        chosen.headsets.fetch_add(1, Relaxed);
+        let chosen = &mut loops[place];
+        if chosen.headsets.fetch_add(1, Relaxed) == 0 {
+            chosen.cell = cell;
+        }
         // These fail only if the loop has panicked. The headset then connects again.
         let _ = (chosen.arrivals.send((headset, opening)), chosen.waker.wake());
     }
 }
 
+/// Takes each loop's cell and headsets. The place after the last stands for a new loop.
+///
+/// In every tick, each cell that a loop serves costs a packet each way, and a wake-up at both ends. So loops are filled one
+/// after another, and each keeps to one cell. Only the first takes any, so that a small site has one thread.
+fn choose_loop(loops: &[(CellId, usize)], cell: CellId, cores: usize) -> usize {
+    let places = || (0..loops.len()).filter(|&it| loops[it].1 < HEADSETS_PER_LOOP);
+    (places().find(|&it| loops[it].0 == cell && loops[it].1 > 0))
+        .or_else(|| places().find(|&it| it == 0 || loops[it].1 == 0))
+        .or_else(|| (0..loops.len()).min_by_key(|&it| loops[it].1).filter(|_| loops.len() >= cores))
+        .unwrap_or(loops.len())
+}
+
 impl EventLoop {
-    fn start(shared: Arc<Shared>) -> io::Result<Handle> {
+    fn start(shared: Arc<Shared>, cell: CellId) -> io::Result<Handle> {
         let (poll, (sender, arrivals), headsets) =
             (Poll::new()?, mpsc::channel(), Arc::<AtomicUsize>::default());
         let waker = Waker::new(poll.registry(), NEW_HEADSET)?;
@@ -90,7 +104,7 @@ impl EventLoop {
         };
         let thread =
             thread::Builder::new().name("headsets".into()).spawn(|| with_block_cache(|| event_loop.run()))?;
-        Ok(Handle { arrivals: sender, waker, headsets, thread })
+        Ok(Handle { cell, arrivals: sender, waker, headsets, thread })
     }
 
     fn run(mut self) {
@@ -164,5 +178,31 @@ impl EventLoop {
             .deregister(&mut SourceFd(&bridge.headset.socket.get_ref().socket.as_raw_fd()));
         self.headsets.fetch_sub(1, Relaxed);
         self.kept.extend(bridge.close(end));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Each loop's headsets, and how many cells they are of, after so many have come from each cell in turn.
+    fn loops_for(headsets: u16, cells: u16, cores: usize) -> Vec<(usize, usize)> {
+        let mut loops: Vec<Vec<CellId>> = Vec::new();
+        for cell in (0..headsets).map(|it| CellId(it % cells)) {
+            let place = choose_loop(&Vec::from_iter(loops.iter().map(|it| (it[0], it.len()))), cell, cores);
+            loops.resize(loops.len().max(place + 1), Vec::new());
+            loops[place].push(cell);
+        }
+        loops.iter().map(|it| (it.len(), BTreeSet::from_iter(it).len())).collect()
+    }
+
+    #[test]
+    fn a_small_site_has_one_loop_and_further_loops_keep_to_a_cell_while_there_are_cores() {
+        assert_eq!(loops_for(16, 4, 8), [(16, 4)]);
+        assert_eq!(loops_for(40, 1, 8), [(16, 1), (16, 1), (8, 1)]);
+        assert_eq!(loops_for(65, 4, 8), [(16, 4), (13, 1), (12, 1), (12, 1), (12, 1)]);
+        assert_eq!(loops_for(64, 4, 2), [(32, 4), (32, 4)]);
     }
 }

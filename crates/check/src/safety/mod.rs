@@ -103,7 +103,7 @@ impl<O: Oracle> Safety<O> {
                     note(Promise::HonestRefusal, client.refusal.receipt(input));
                 }
             }
-            Event::Refused { client, ref refusal } => {
+            Event::Refused { client, ref refusal, .. } => {
                 let client = self.clients.entry(client).or_default();
                 note(Promise::HonestRefusal, client.refusal.refused(refusal, client.kept.last_offered()));
                 note(Promise::AcknowledgedMeansKept, client.kept.refused(refusal, self.faults.fatal_by(at)));
@@ -114,7 +114,7 @@ impl<O: Oracle> Safety<O> {
                 note(Promise::EffectsOnce, self.effects.arrived(term, effect, applied));
             }
             Event::Fault(ref fault) => self.faults.add(at, fault),
-            Event::Crew { .. } | Event::LoadEnded | Event::End { .. } => {}
+            Event::Crew { .. } | Event::Reopened { .. } | Event::LoadEnded | Event::End { .. } => {}
         }
     }
 

@@ -4,8 +4,10 @@
 //! resume is the longer of two times: the time until an input that fell due after the fault is served, and the longest
 //! silence that began while the fault or its aftermath lasted.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use statite_protocol::ClientId;
 use statite_sky::SkyTime;
 
 use crate::faults::Hit;
@@ -37,6 +39,8 @@ pub(crate) struct AbruptLoss {
     silences: Vec<(SkyTime, SkyTime)>,
     last_answer: SkyTime,
     refused: bool,
+    /// The clients that are known not to have reopened, and since when each has been refused.
+    not_reopened: BTreeMap<ClientId, SkyTime>,
 }
 
 impl AbruptLoss {
@@ -59,13 +63,27 @@ impl AbruptLoss {
     }
 
     /// `oldest` is when the oldest input of any client that still waits was due.
-    pub fn served(&mut self, at: SkyTime, due: SkyTime, oldest: Option<SkyTime>) {
+    pub fn served(&mut self, at: SkyTime, client: ClientId, due: SkyTime, oldest: Option<SkyTime>) {
         let owed_since = oldest.map_or(due, |oldest| oldest.min(due));
         self.answer(at, Some((due, owed_since)), |pending| pending.behind || due >= pending.hit.began);
-        self.refused = false;
+        // A client that is started again reports no reopening, so an input from after the refusal ends it too.
+        if self.not_reopened.get(&client).is_none_or(|&since| due > since) {
+            self.not_reopened.remove(&client);
+            self.refused = false;
+        }
     }
 
-    pub fn refused(&mut self, at: SkyTime, waiting_since: Option<SkyTime>) {
+    pub fn reopened(&mut self, at: SkyTime, client: ClientId) {
+        if self.not_reopened.remove(&client).is_some() && self.not_reopened.is_empty() && self.refused {
+            (self.refused, self.last_answer) = (false, self.last_answer.max(at));
+        }
+    }
+
+    /// `until_reopened` is the client, if the record will say when it reopens.
+    pub fn refused(&mut self, at: SkyTime, until_reopened: Option<ClientId>, waiting_since: Option<SkyTime>) {
+        if let Some(client) = until_reopened {
+            self.not_reopened.entry(client).or_insert(at);
+        }
         self.answer(at, waiting_since.map(|due| (due, due)), |_| true);
         self.refused = true;
     }
@@ -135,6 +153,8 @@ pub(crate) fn judge(fault: &Fault, resume: Duration, limits: &Limits) -> Check {
 mod tests {
     use super::*;
 
+    const CLIENT: ClientId = ClientId(0);
+
     #[test]
     fn serving_a_client_that_was_quiet_does_not_hide_the_wait_of_one_that_was_not() {
         let ms = Duration::from_millis;
@@ -147,16 +167,14 @@ mod tests {
             };
             let mut check = AbruptLoss::default();
             check.fault(ms(1000), &fault, None, None);
-            check.served(ms(3510), ms(3500), others_input);
+            check.served(ms(3510), CLIENT, ms(3500), others_input);
             check.finish()[0].1
         };
         assert_eq!([None, Some(ms(1010))].map(resume), [ms(10), ms(2510)]);
     }
 
-    /// K2745 is open. The client never reopens here.
-    #[test]
-    #[should_panic(expected = "nothing was served or refused")]
-    fn a_client_that_stays_refused_is_not_called_untold() {
+    /// The client is refused in time, and then has two late answers, 2.9 s apart. `between` acts between them.
+    fn late_answers(until_reopened: Option<ClientId>, between: impl Fn(&mut AbruptLoss)) -> Check {
         let ms = Duration::from_millis;
         let fault = Fault {
             kind: "delay".into(),
@@ -166,9 +184,24 @@ mod tests {
         };
         let mut check = AbruptLoss::default();
         check.fault(ms(1000), &fault, None, None);
-        check.refused(ms(2800), Some(ms(1000)));
-        check.served(ms(3600), ms(1000), Some(ms(1010)));
-        check.served(ms(6500), ms(1010), Some(ms(1020)));
-        judge(&fault, check.finish()[0].1, &Limits::default()).unwrap();
+        check.refused(ms(2800), until_reopened, Some(ms(1000)));
+        check.served(ms(3600), CLIENT, ms(1000), Some(ms(1010)));
+        between(&mut check);
+        check.served(ms(6500), CLIENT, ms(1010), Some(ms(1020)));
+        judge(&fault, check.finish()[0].1, &Limits::default())
+    }
+
+    #[test]
+    fn a_client_that_stays_refused_is_not_called_untold() {
+        late_answers(Some(CLIENT), |_| {}).unwrap();
+    }
+
+    #[test]
+    fn a_silence_counts_unless_the_client_is_known_to_be_still_refused() {
+        let ms = Duration::from_millis;
+        late_answers(None, |_| {}).unwrap_err();
+        late_answers(Some(CLIENT), |check| check.reopened(ms(3700), CLIENT)).unwrap_err();
+        late_answers(Some(CLIENT), |check| check.served(ms(3700), CLIENT, ms(2900), None)).unwrap_err();
+        late_answers(Some(CLIENT), |check| check.served(ms(3700), ClientId(1), ms(1000), None)).unwrap_err();
     }
 }

@@ -18,6 +18,9 @@ pub struct Seeding {
     /// For a successor that was seeded early and slowly, when its source's window ended.
     /// `None` if it was seeded at full speed.
     pub source_sets_s: Option<f64>,
+    /// No planned fence to this host is known. It may have been meant as a follower, so meeting either limit is enough.
+    #[serde(default)]
+    pub is_unused: bool,
 }
 
 impl Seeding {
@@ -30,9 +33,9 @@ impl Seeding {
         let Some(hot) = self.hot_s else {
             return Err(format!("host {host} had its base and never became hot"));
         };
-        match self.source_sets_s {
+        let took = hot - self.based_s;
+        match self.source_sets_s.filter(|_| !self.is_unused || took > limit) {
             None => {
-                let took = hot - self.based_s;
                 require!(
                     took <= limit,
                     "host {host} was hot {took:.2} s after it had its base; the limit is {limit} s"

@@ -4,11 +4,11 @@
 //! first. The pause is the worst latency among inputs due in the span, minus the median of the 2 s before it. A control
 //! is the same figure at a random instant with no handover.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use statite_protocol::{HostId, SiteId, Term};
+use statite_protocol::{HostId, MoveCause, SiteId, Term};
 use statite_sky::{Sky, SkyTime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -50,6 +50,9 @@ pub struct Handover {
     /// The session was refused under overload, and had not caught up. It is set when the session's check is finished.
     #[serde(default)]
     pub excused: bool,
+    /// Why the old host says that it cast a fence. `None` for an election. It is set once the run has ended.
+    #[serde(default)]
+    pub cause: Option<MoveCause>,
     /// `None` if no input was due in the span.
     pub pause_ms: Option<f64>,
     /// The pause with 50 ms in place of each 0.5 s. No promise is judged by it.
@@ -70,6 +73,15 @@ impl Handover {
     /// Whether promise 8 applies to this handover.
     pub fn is_judged(&self) -> bool {
         self.planned && !self.excused
+    }
+
+    /// Whether the sky or an operator asked for it, and not some trouble.
+    fn is_scheduled(&self) -> bool {
+        matches!(self.cause, Some(MoveCause::Planned | MoveCause::Draining | MoveCause::Operator))
+    }
+
+    pub fn cause_name(&self) -> String {
+        self.cause.map_or("Election".into(), |cause| format!("{cause:?}"))
     }
 
     pub fn is_far(&self) -> bool {
@@ -171,6 +183,7 @@ impl Pauses {
                 term: new.term,
                 planned: change.planned(faults),
                 excused: false,
+                cause: None,
                 pause_ms: pause.map(|(pause, _)| millis(pause)),
                 switch_ms: pause_in(change.span_with(SWITCH_MARGIN), samples)
                     .map(|(switch, _)| millis(switch)),
@@ -248,8 +261,21 @@ fn pause_in((start, end): (SkyTime, SkyTime), samples: &VecDeque<Sample>) -> Opt
 }
 
 /// The quantiles of the pause, over those of `handovers` to which the promise applies.
+///
+/// None is lower than over the scheduled moves alone, since many short elections would otherwise hide long handovers.
+/// So what hosts say of a move's cause can only raise a figure.
 pub(crate) fn spread<'a>(handovers: impl IntoIterator<Item = &'a Handover>) -> Spread {
-    Spread::of(handovers.into_iter().filter(|it| it.is_judged()).filter_map(|it| it.pause_ms))
+    let judged: Vec<_> = handovers.into_iter().filter(|it| it.is_judged()).collect();
+    let all = Spread::of(judged.iter().filter_map(|it| it.pause_ms));
+    all.at_least(Spread::of(judged.iter().filter(|it| it.is_scheduled()).filter_map(|it| it.pause_ms)))
+}
+
+pub(crate) fn spread_by_cause(handovers: &[Handover]) -> BTreeMap<String, Spread> {
+    let mut by_cause: BTreeMap<String, Vec<&Handover>> = BTreeMap::new();
+    for handover in handovers.iter().filter(|it| it.is_judged()) {
+        by_cause.entry(handover.cause_name()).or_default().push(handover);
+    }
+    by_cause.into_iter().map(|(cause, handovers)| (cause, spread(handovers))).collect()
 }
 
 pub(crate) fn judge(pause: Spread, control: Spread, limits: &Limits) -> Check {

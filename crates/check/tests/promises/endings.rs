@@ -179,7 +179,7 @@ fn receipts_that_do_not_follow_a_reopening_within_two_seconds_are_lost() {
 fn one_refused_client_does_not_excuse_a_missing_effect() {
     let refusal = Refusal { reason: Reason::Unreachable, saved_through: Seq(0) };
     let story = Story::new().hit(29_000..31_000, Severity::Outage);
-    let story = story.with(29_500, Event::Refused { client: ClientId(1), refusal });
+    let story = story.with(29_500, Event::Refused { client: ClientId(1), refusal, until_reopened: false });
     assert_breaks(&story.verdict(), &[]);
     let verdict = story.tampered(|_, event| !matches!(event, Event::Effect { effect: Seq(30), .. }));
     assert_breaks(&verdict, &[EffectsOnce]);

@@ -111,7 +111,14 @@ fn a_late_successor_is_excused_only_to_a_refused_session() {
     let seeded = |story: Story, based_s| {
         let mut findings = story.findings(&story.events());
         let (host, hot_s) = (HostId(1), Some(based_s + 9.0));
-        findings.seedings.push(Seeding { session: 0, host, based_s, hot_s, source_sets_s: None });
+        findings.seedings.push(Seeding {
+            session: 0,
+            host,
+            based_s,
+            hot_s,
+            source_sets_s: None,
+            is_unused: false,
+        });
         findings.judge(1, &story.limits)
     };
     assert_breaks(&seeded(shed(), 15.0), &[]);

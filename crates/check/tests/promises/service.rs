@@ -1,7 +1,7 @@
 use statite_check::Promise::*;
-use statite_check::{Event, Seeding, Severity, Usage};
-use statite_protocol::HostId;
+use statite_check::{Event, Figures, Handover, Seeding, Severity, Usage};
 use statite_protocol::wire::Reason;
+use statite_protocol::{HostId, MoveCause};
 
 use crate::story::*;
 
@@ -53,6 +53,22 @@ fn a_move_that_goes_wrong_keeps_its_whole_pause() {
     let verdict = Story::new().moving(10_000).stalled(10_000..18_004).verdict();
     assert_eq!(verdict.figures.pause_ms.max, Some(8_000.0));
     assert_breaks(&verdict, &[Pause, NoHiding]);
+}
+
+#[test]
+fn neither_elections_nor_scheduled_moves_hide_the_others_pauses() {
+    let story = Story::new().moving(10_000).stalled(10_000..10_019);
+    for (long, short) in [(Some(MoveCause::Planned), None), (None, Some(MoveCause::Planned))] {
+        let mut findings = story.findings(&story.events());
+        findings.handovers[0].cause = long;
+        let padding = Handover { cause: short, pause_ms: Some(1.0), ..findings.handovers[0].clone() };
+        findings.handovers.extend(vec![padding; if long.is_some() { 40 } else { 10 }]);
+        let verdict = findings.judge(1, &story.limits);
+        assert_breaks(&verdict, &[Pause]);
+        let Figures { pause_ms, pause_ms_by_cause, .. } = verdict.figures;
+        assert_eq!((pause_ms.count, pause_ms.p95), (findings.handovers.len() as u64, Some(15.0)));
+        assert_eq!(pause_ms_by_cause[&findings.handovers[0].cause_name()].count, 1);
+    }
 }
 
 #[test]
@@ -223,7 +239,14 @@ fn a_successor_is_hot_too_late() {
     let story = Story::new();
     let seeded = |hot_s, source_sets_s| {
         let mut findings = story.findings(&story.events());
-        findings.seedings.push(Seeding { session: 0, host: HostId(1), based_s: 10.0, hot_s, source_sets_s });
+        findings.seedings.push(Seeding {
+            session: 0,
+            host: HostId(1),
+            based_s: 10.0,
+            hot_s,
+            source_sets_s,
+            is_unused: false,
+        });
         findings.judge(1, &story.limits)
     };
     assert_breaks(&seeded(Some(13.9), None), &[]);

@@ -116,7 +116,11 @@ impl Story {
     pub fn refused(self, at: u64, reason: Reason, saved_through: u64) -> Self {
         self.with(
             at,
-            Event::Refused { client: CLIENT, refusal: Refusal { reason, saved_through: Seq(saved_through) } },
+            Event::Refused {
+                client: CLIENT,
+                refusal: Refusal { reason, saved_through: Seq(saved_through) },
+                until_reopened: false,
+            },
         )
     }
 

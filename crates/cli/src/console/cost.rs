@@ -83,6 +83,7 @@ mod tests {
             term: Term(2),
             planned: true,
             excused: false,
+            cause: None,
             pause_ms: None,
             switch_ms: None,
             baseline_ms: None,

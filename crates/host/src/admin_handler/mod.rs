@@ -2,15 +2,18 @@
 //! which sends its reply back as `Mail`.
 
 mod download;
+mod names;
 pub(crate) mod stations;
+mod unrecorded_saves;
 mod upload;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use statite_admin::{BEYOND_THE_API, Call, Reply};
 use statite_cluster::{Signed, Unusable};
-use statite_membrane::Bundle;
+use statite_membrane::{Bundle, Engine, Program};
 use statite_net::{Endpoint, Peer};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::{self, Request, Response};
@@ -18,9 +21,12 @@ use statite_store::{Bases, Bundles, Log};
 use statite_sys::Worker;
 
 use self::download::Downloads;
+use self::names::KeptNames;
+use self::unrecorded_saves::UnrecordedSaves;
 use self::upload::Uploads;
 use crate::bundles::Preparer;
 use crate::configuration::Configurator;
+use crate::dependencies::Dependencies;
 use crate::mail::{Mail, Mailbox};
 use crate::telemetry::Telemetry;
 use crate::{HostError, bundles};
@@ -43,6 +49,9 @@ struct AdminWorker {
     bundles: Bundles,
     preparer: Arc<Preparer>,
     uploads: Uploads,
+    names: KeptNames,
+    unrecorded_saves: UnrecordedSaves,
+    engine: Engine,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
 }
@@ -52,22 +61,24 @@ impl AdminHandler {
         configurator: Arc<Configurator>,
         log: Arc<Log>,
         bases: Bases,
-        bundles: Bundles,
+        base_directory: &Path,
         preparer: Arc<Preparer>,
-        telemetry: Arc<Telemetry>,
-        mailbox: Mailbox,
+        host: &Dependencies,
     ) -> Self {
         let uploads = Uploads::new(bases.clone());
-        let downloads = Downloads::new(bases);
+        let (downloads, names) = (Downloads::new(bases), KeptNames::read(configurator.log_directory()));
         let admin_worker = Arc::new(AdminWorker {
             configurator,
             log,
             downloads,
-            bundles,
+            bundles: host.bundles.clone(),
             preparer,
             uploads,
-            telemetry,
-            mailbox,
+            names,
+            unrecorded_saves: UnrecordedSaves::kept_in(base_directory),
+            engine: host.engine,
+            telemetry: host.telemetry.clone(),
+            mailbox: host.mailbox.clone(),
         });
         Self { admin_worker, worker: Worker::new("admin-worker") }
     }
@@ -101,7 +112,13 @@ impl AdminHandler {
             Some(Call::Station(station, call)) => {
                 return stations::pass_call(endpoint, operator, station, call);
             }
-            Some(Call::Node(request)) => Reply::Node(operate(request)),
+            Some(Call::Node(request)) => {
+                let mut response = operate(request);
+                if let Response::Status(status) = &mut response {
+                    status.unrecorded_saves = self.admin_worker.unrecorded_saves.list();
+                }
+                Reply::Node(response)
+            }
             Some(Call::IfRunning { session, version, request }) => {
                 Reply::Node(statite_admin::operate_if_running(session, version, request, operate))
             }
@@ -214,6 +231,7 @@ impl AdminWorker {
                 self.configurator.record_confirmation(layout, &offer).map_err(|error| error.to_string())?;
                 Reply::Done
             }
+            Call::Names(call) => self.names.serve(call),
             Call::EndDoubt(offer) => {
                 self.configurator.end_doubt(&offer).map_err(|error| error.to_string())?;
                 Reply::Done
@@ -232,6 +250,18 @@ impl AdminWorker {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))
             }
             Call::HasBundle(hash) => Reply::HasBundle(bundles::read_whole(bundles, &hash)?.is_some()),
+            Call::CheckParts { bundle, parts } => {
+                // A host that has them in memory repairs its disk from there.
+                let program = Program::in_memory(bundle, self.engine);
+                let is_damaged = |part: &&[u8; 32]| bundles::read_file(bundles, part).is_none();
+                // All are read, so that the store knows of each one that is to be replaced.
+                let are_sound = || parts.iter().filter(is_damaged).count() == 0;
+                Reply::HasBundle(program.is_some_and(|it| it.bundle().has_assets_loaded()) || are_sound())
+            }
+            Call::WitnessSave(session) => {
+                self.unrecorded_saves.add(session).map_err(|error| format!("cannot store it: {error}"))?;
+                Reply::Done
+            }
             Call::GetBundle(hash) => {
                 Reply::Bytes(bundles::read_file(bundles, &hash).ok_or("it does not hold that bundle")?)
             }

@@ -37,9 +37,11 @@ pub(crate) struct DiskIds {
     #[serde(default)]
     has_regained_all: bool,
     first_of_peers: BTreeMap<HostId, DiskId>,
-    /// Since its restart, the host has yet to learn whether this disk lacks a change that it has confirmed.
-    #[serde(skip)]
-    may_be_old: bool,
+    /// Set from a restart until the host has learnt whether this disk lacks a change that it has confirmed. These hosts
+    /// had been revoked before that. Revoking a silent host discards what only it has, so a later revocation does not
+    /// end the wait for it, even after another restart.
+    #[serde(default)]
+    revoked_before_doubt: Option<BTreeSet<HostId>>,
 }
 
 impl DiskIds {
@@ -52,7 +54,7 @@ impl DiskIds {
     }
 
     pub fn is_in_doubt(&self) -> bool {
-        self.may_be_old || self.is_regaining()
+        self.revoked_before_doubt.is_some() || self.is_regaining()
     }
 
     pub fn is_regaining(&self) -> bool {
@@ -72,22 +74,24 @@ pub(super) struct CatchUp {
     witnesses: Heard,
     /// The stations that had nothing to pass on.
     stations: BTreeSet<StationId>,
-    /// Revoking a silent host discards what only it has, so a later revocation does not end the wait for it.
-    revoked_at_start: BTreeSet<HostId>,
     ask_at: Instant,
     news_at: Instant,
 }
 
 impl CatchUp {
     pub fn new(id: HostId, stored: Option<DiskIds>, file: &ClusterFile, now: Instant) -> Self {
-        let is_stored = stored.is_some();
-        let disks = stored.map(|it| DiskIds { may_be_old: true, ..it }).unwrap_or_else(|| DiskIds {
+        let is_stored = stored.as_ref().is_some_and(|it| it.revoked_before_doubt.is_some());
+        let in_doubt = |mut disks: DiskIds| {
+            disks.revoked_before_doubt.get_or_insert_with(|| file.revoked.hosts.clone());
+            disks
+        };
+        let disks = stored.map(in_doubt).unwrap_or_else(|| DiskIds {
             own: DiskId(rand::random()),
             is_replacement: false,
             counts: false,
             has_regained_all: false,
             first_of_peers: BTreeMap::new(),
-            may_be_old: false,
+            revoked_before_doubt: None,
         });
         let mut witnesses = Heard::default();
         witnesses.add(id, true);
@@ -99,7 +103,6 @@ impl CatchUp {
             is_stored,
             heard: BTreeSet::new(),
             compared: BTreeMap::new(),
-            revoked_at_start: file.revoked.hosts.clone(),
             ask_at: now + ASK_EVERY,
             news_at: now,
         }
@@ -108,13 +111,13 @@ impl CatchUp {
     /// For a cluster in which nothing has been signed, and so nothing confirmed.
     pub fn count_at_once(&mut self) {
         self.disks.counts |= !self.disks.is_replacement;
-        self.disks.may_be_old = false;
+        self.disks.revoked_before_doubt = None;
     }
 
     /// An operator has brought this host up to date with all who answer, and has given up any other.
     pub fn end_doubt(&mut self) {
         self.disks.has_regained_all |= self.counts();
-        (self.disks.may_be_old, self.is_stored) = (false, false);
+        (self.disks.revoked_before_doubt, self.is_stored) = (None, false);
     }
 
     pub fn disks(&self) -> &DiskIds {
@@ -177,10 +180,10 @@ impl CatchUp {
         {
             (self.disks.has_regained_all, self.is_stored) = (true, false);
         }
-        if self.disks.may_be_old
-            && (quorum.is_vouched_for_by(&self.witnesses) || has_heard_all_but(&self.revoked_at_start))
+        if let Some(revoked) = &self.disks.revoked_before_doubt
+            && (quorum.is_vouched_for_by(&self.witnesses) || has_heard_all_but(revoked))
         {
-            (self.disks.may_be_old, self.is_stored) = (false, false);
+            (self.disks.revoked_before_doubt, self.is_stored) = (None, false);
         }
     }
 

@@ -82,6 +82,10 @@ impl Configurator {
         self.cluster.newest()
     }
 
+    pub fn log_directory(&self) -> &std::path::Path {
+        &self.config.log_directory
+    }
+
     /// Whether commands still ask this process.
     pub fn is_in_cluster(&self) -> bool {
         self.cluster().file.is_usable(self.config.process())

@@ -35,7 +35,7 @@ impl Cadence {
     pub fn sleep_until_next_round(&mut self, began: Instant) {
         if began >= self.sample_at {
             self.sample_at = began + SAMPLE_EVERY;
-            times_of_this_thread().into_iter().for_each(|times| self.adapt(times));
+            statite_sys::times_of_this_thread().into_iter().for_each(|times| self.adapt(times));
         }
         std::thread::sleep(self.interval.saturating_sub(began.elapsed()));
     }
@@ -49,12 +49,6 @@ impl Cadence {
             self.interval = self.interval.saturating_sub(STEP).max(self.least);
         }
     }
-}
-
-fn times_of_this_thread() -> Option<[Duration; 2]> {
-    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut figures = figures.split(' ').map(|nanos| nanos.parse().ok().map(Duration::from_nanos));
-    Some([figures.next()??, figures.next()??])
 }
 
 #[cfg(test)]

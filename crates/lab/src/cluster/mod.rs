@@ -12,6 +12,7 @@ use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
@@ -29,9 +30,10 @@ use self::hosts::Hosts;
 pub(crate) use self::process::HostProcess;
 pub(crate) use self::scratch::HostDisk;
 use self::scratch::Scratch;
+use self::stations::Ground;
 pub use self::stations::StationAccess;
+pub(crate) use self::stations::StationPlace;
 pub(crate) use self::stations::StationProcess;
-use self::stations::{Ground, StationPlace};
 pub use self::usage::Usage;
 use crate::clock::Clock;
 use crate::cores::Cores;
@@ -39,6 +41,9 @@ use crate::error::{Doing, Error};
 use crate::fleet::Fleet;
 use crate::scenario::{LinkQuality, Scenario, millis};
 use crate::timing::START_TIMEOUT;
+
+/// The relay's beat where packets cross a real network. That adds far more than this to their delay, and takes cores.
+const SPREAD_BEAT: Duration = Duration::from_micros(250);
 
 /// Dropping it ends every process and removes every file.
 pub(crate) struct Testbed {
@@ -170,6 +175,12 @@ fn emulation(
         live_threads: cores.relay_threads(scenario, sky, usual.live_threads),
         live_cores: cores.relay.clone(),
         bulk_threads: scenario.lab.bulk_threads.unwrap_or(usual.bulk_threads),
+        beat: if fleet.place.is_alone() || fleet.layout.has_a_cell_per_machine() {
+            usual.beat
+        } else {
+            SPREAD_BEAT
+        },
+        goes_first: scenario.expect.timing && !fleet.place.is_alone(),
         fleet: (!fleet.place.is_alone()).then(trunks),
         ..usual
     }

@@ -156,6 +156,16 @@ impl Layout {
         (0..).zip(plans).filter(move |&(number, _)| self.sessions[number as usize] == machine)
     }
 
+    /// The machines that need hosts' notices of a session. A notice can overtake the news of its session's number.
+    pub fn who_follows(&self, session: Option<u32>) -> Range<usize> {
+        match session.map(|number| self.sessions[number as usize]) {
+            // The session's own machine has heard them from its hosts.
+            _ if self.has_a_cell_per_machine() => 0..0,
+            Some(home) => home..home + 1,
+            None => 0..self.ground,
+        }
+    }
+
     pub fn processes_on(&self, machine: usize) -> impl Iterator<Item = ProcessId> {
         let here = self.processes.iter().enumerate().filter(move |&(_, &home)| home == machine);
         let own_cell = self
@@ -383,6 +393,12 @@ mod tests {
         for crew in crews(&sky) {
             assert_eq!(BTreeSet::from(crew.map(|host| layout.machine_of(host.into()))).len(), 3, "{crew:?}");
         }
+    }
+
+    #[test]
+    fn notices_go_to_their_sessions_machine_and_to_all_the_ground_until_that_is_known() {
+        let (layout, _) = lay_out(8, 6, 1);
+        assert_eq!([Some(0), Some(5), None].map(|it| layout.who_follows(it)), [0..1, 1..2, 0..2]);
     }
 
     #[test]

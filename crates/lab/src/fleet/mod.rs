@@ -286,15 +286,16 @@ impl Fleet {
                 self.state.lock().fired.insert(fault);
                 return;
             }
-            Message::Passed(..) | Message::Stop { .. } => (everyone, true),
-            Message::Strike(_) => (everyone, false),
-            Message::Created { .. } => (self.layout.ground, true),
-            // The session's own machine has heard it already, and the first needs it to aim faults.
-            Message::Heard { .. } if self.layout.has_a_cell_per_machine() => (1, false),
-            Message::Heard { .. } => (self.layout.ground, false),
+            Message::Passed(..) | Message::Stop { .. } => (0..everyone, true),
+            Message::Strike(_) => (0..everyone, false),
+            Message::Created { .. } => (0..self.layout.ground, true),
+            Message::Heard { id, .. } => (self.layout.who_follows(self.number_of(id)), false),
             Message::Hello { .. } | Message::Welcome { .. } | Message::Refused { .. } => return,
         };
-        let concerns = |machine: usize| machine < recipients && (sender_too || machine != from);
+        // The first machine needs every message, since it aims faults.
+        let concerns = |machine: usize| {
+            (machine == 0 || recipients.contains(&machine)) && (sender_too || machine != from)
+        };
         let outboxes = self.outboxes.lock();
         if let Message::Strike(resolved) = &message {
             self.state.lock().faults.push((self.clock.now(), resolved.clone()));
@@ -316,7 +317,7 @@ impl Fleet {
                 });
                 self.state.lock().session_ids.insert(number, id);
             }
-            Message::Heard { at, host, id, notice } => self.host_reports.hear(at, host, id, &notice),
+            Message::Heard { at, host, id, notice } => return self.host_reports.hear(at, host, id, &notice),
             Message::Strike(resolved) => _ = self.fault_sender.try_send(resolved),
             Message::Stop { why } => {
                 self.state.lock().stopped.get_or_insert(why);
@@ -369,7 +370,8 @@ fn listen(fleet: &Weak<Fleet>, machine: usize, mut inbox: Inbox) {
     }
 }
 
-/// Reports from this machine's hosts are handled here, and their notices are also sent to the ground machines.
+/// Reports from this machine's hosts are handled here, and their notices are also sent to the first machine
+/// and to that of their session's clients.
 impl Watcher for Fleet {
     fn report(&self, host: ProcessId, report: Report) {
         if let Report::Notice(id, notice) = &report {

@@ -5,6 +5,7 @@ mod channel;
 mod checker;
 mod client;
 mod connector;
+mod cores_for_starts;
 mod headset;
 mod oracle;
 mod schedule;
@@ -12,4 +13,5 @@ mod session_clients;
 mod worker;
 
 pub(crate) use self::checker::{SharedChecker, check, check_on_disk_core};
+pub(crate) use self::cores_for_starts::CoresForStarts;
 pub(crate) use self::worker::{divide_sessions, offer};

@@ -272,7 +272,7 @@ impl Report {
 fn write_handovers(evidence: &Evidence, sky: &Sky, path: &Path) -> io::Result<()> {
     let mut csv = csv::Writer::from_path(path)?;
     csv.write_record(
-        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms,switch_ms,cell,excused,early_baseline_ms"
+        "at_s,session,site,number,from,to,term,planned,pause_ms,baseline_ms,hop_ms,gap_ms,switch_ms,cell,excused,early_baseline_ms,cause"
             .split(','),
     )?;
     for it in &evidence.findings.handovers {
@@ -291,6 +291,7 @@ fn write_handovers(evidence: &Evidence, sky: &Sky, path: &Path) -> io::Result<()
             evidence.cells.get(&it.session),
             it.excused,
             it.early_baseline_ms,
+            it.cause_name(),
         ))?;
     }
     csv.flush()

@@ -38,6 +38,15 @@ const RELAY_US: f64 = 5.0;
 pub(super) const FLEET_MACHINE_CORES: f64 = 0.3;
 /// The kernel's time for disks and network outside our processes, as a share of the hosts' time.
 pub(super) const SYSTEM_TIME: f64 = 0.35;
+/// The same on a ground machine, as a share of the lab's and its stations' time.
+pub(super) const GROUND_SYSTEM_TIME: f64 = 0.5;
+
+/// The most cores that a station takes. It pays for waking up and syncing, and its site's sessions share that cost.
+const STATION_CORES: f64 = 0.5;
+/// A station takes half of [`STATION_CORES`] when its site's clients together send this many batches a second.
+const STATION_HALF_BUSY_BATCHES: f64 = 6.0 * 1000.0;
+/// The microseconds that a station spends on an input from a WebSocket, besides.
+const HEADSET_US: f64 = 11.0;
 
 pub(super) fn log_bytes_per_second(load: &Load) -> f64 {
     load.bytes_per_second() + load.input_rate() * LOG_BYTES_PER_INPUT
@@ -78,4 +87,13 @@ pub(super) fn relay_cores(rate: f64) -> f64 {
 /// The cores needed to offer one session's inputs and check them against the reference run.
 pub(super) fn ground_cores(load: &Load) -> f64 {
     app_cores(load) + load.input_rate() * GROUND_US / 1e6
+}
+
+/// The cores that one station needs. Each notes all of its site's sessions, wherever their clients are.
+pub(super) fn station_cores(site_batches: f64) -> f64 {
+    STATION_CORES * site_batches / (site_batches + STATION_HALF_BUSY_BATCHES)
+}
+
+pub(super) fn headset_cores(load: &Load) -> f64 {
+    load.input_rate() * HEADSET_US / 1e6
 }

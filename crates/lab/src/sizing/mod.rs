@@ -55,6 +55,8 @@ pub struct Run {
     pub ground_machines: usize,
     /// The busiest host machine, including what the lab and the kernel use.
     pub busiest_machine: Use,
+    /// The busiest machine without hosts. Its `lab_cores` include its stations.
+    pub busiest_ground_machine: Use,
     /// For 95% of its time, a copy is on a machine with no more cores busy than this.
     pub busy_cores_p95: f64,
     pub busiest_pair_mbit: Traffic,
@@ -68,7 +70,9 @@ pub struct Run {
     pub mean_memory_mib: f64,
     pub peak_memory_mib: f64,
     pub peak_disk_mib: f64,
+    /// Without the stations, which a report counts as the lab's unless they are separate.
     pub lab_cores: f64,
+    pub station_cores: f64,
 }
 
 impl Sizing {
@@ -145,6 +149,10 @@ impl Run {
     }
 
     fn fits(&self, machine: &Machine) -> bool {
+        self.hosts_fit(machine) && machine.holds(&self.busiest_ground_machine)
+    }
+
+    fn hosts_fit(&self, machine: &Machine) -> bool {
         self.strain(machine).1 <= 1.0 && machine.carries(self.busiest_pair_mbit.logs)
     }
 }

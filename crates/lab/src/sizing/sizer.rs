@@ -6,10 +6,11 @@ use statite_sky::{ProcessId, Sky};
 
 use super::timeline::Timeline;
 use super::{Machine, Run, Traffic, Use, costs};
+use crate::cluster::StationPlace;
 use crate::cores;
 use crate::error::Error;
 use crate::fleet::{Layout, LoadForecast};
-use crate::scenario::{Scenario, SessionPlan};
+use crate::scenario::{ClientPath, Scenario, SessionPlan};
 
 pub(super) const MOST_MACHINES: usize = 1000;
 /// With fewer machines for hosts, losing one could take two members of a crew.
@@ -50,7 +51,10 @@ impl Sizer<'_> {
         let load_forecast = LoadForecast::of(self.scenario, self.sky);
         let ground_fits = |&ground: &usize| {
             let homes = load_forecast.spread_sessions(ground);
-            (0..ground).all(|home| machine.holds(&self.ground_use(&homes, home, true)))
+            let stations = self.stations(&homes, None);
+            (0..ground).all(|home| {
+                machine.holds(&with_stations(self.ground_use(&homes, home, true), stations.get(&home), true))
+            })
         };
         let ground = self.scenario.fleet.ground_machines.or_else(|| (1..MOST_MACHINES).find(ground_fits))?;
         // Adding a machine does not always help, so a size is accepted only if the next size fits too.
@@ -61,7 +65,7 @@ impl Sizer<'_> {
             .take_while(|size| ground + size <= MOST_MACHINES);
         let mut earlier = None;
         for run in sizes.map(|size| self.run(ground + size, &load_forecast.lay_out(ground + size, ground))) {
-            match (run.fits(machine), earlier.take()) {
+            match (run.hosts_fit(machine), earlier.take()) {
                 (true, Some(earlier)) => return Some(earlier),
                 (fits, _) => earlier = fits.then_some(run),
             }
@@ -79,7 +83,13 @@ impl Sizer<'_> {
             busiest_pair_mbit: self.busiest_pair(layout),
             ..Run::default()
         };
-        let mut with_hosts = Vec::new();
+        let stations = if layout.has_a_cell_per_machine() {
+            (0..machines).flat_map(|cell| self.stations(&layout.sessions, Some(cell))).collect()
+        } else {
+            self.stations(&layout.sessions, None)
+        };
+        run.station_cores = stations.values().sum();
+        let (mut with_hosts, mut without_hosts) = (Vec::new(), Vec::new());
         for machine in 0..machines {
             let (mut hosts, mut lab) =
                 (self.hosts_use(layout, machine), self.ground_use(&layout.sessions, machine, machines > 1));
@@ -99,8 +109,12 @@ impl Sizer<'_> {
             run.mean_memory_mib += mean.memory_mib;
             run.peak_memory_mib += Use::peak(hosts.iter().copied()).memory_mib;
             run.peak_disk_mib += hosts.iter().map(|used| used.log_mib + used.base_mib).fold(0.0, f64::max);
-            if machines == 1 || machine >= layout.ground || layout.has_a_cell_per_machine() {
+            let has_hosts = machines == 1 || machine >= layout.ground || layout.has_a_cell_per_machine();
+            let lab = with_stations(lab, stations.get(&machine), !has_hosts);
+            if has_hosts {
                 with_hosts.push((machine, hosts.into_iter().map(|used| used.plus(lab)).collect::<Vec<_>>()));
+            } else {
+                without_hosts.push(lab);
             }
         }
         let fullest_by_minute = self.fullest_by_minute(&with_hosts);
@@ -110,6 +124,7 @@ impl Sizer<'_> {
             mean_memory_mib: run.mean_memory_mib + programs_mib,
             peak_memory_mib: run.peak_memory_mib + programs_mib,
             busiest_machine: Use::peak(with_hosts.iter().copied()),
+            busiest_ground_machine: Use::peak(without_hosts),
             busy_cores_p95: p95_by_copies(with_hosts),
             fullest_by_minute,
             ..run
@@ -156,6 +171,26 @@ impl Sizer<'_> {
         })
     }
 
+    /// By machine, the cores that its stations take. The arguments are those of [`StationPlace::all`].
+    fn stations(&self, homes: &[usize], cell: Option<usize>) -> BTreeMap<usize, f64> {
+        let mut cores = BTreeMap::new();
+        for place in StationPlace::all(self.scenario, self.sky, (homes, cell), &mut Vec::new()) {
+            let sessions = self.plans.iter().zip(homes);
+            let noted =
+                sessions.filter(|&(plan, &home)| plan.site == place.site && cell.is_none_or(|it| it == home));
+            let batches = noted.map(|(plan, _)| costs::batch_rate(self.scenario, &plan.load)).sum();
+            *cores.entry(place.machine).or_default() += costs::station_cores(batches);
+        }
+        for (number, (plan, &home)) in (0..).zip(self.plans.iter().zip(homes)) {
+            if self.scenario.stations.path_of(number) == ClientPath::WebSocket
+                && cell.is_none_or(|it| it == home)
+            {
+                *cores.entry(home).or_default() += costs::headset_cores(&plan.load);
+            }
+        }
+        cores
+    }
+
     fn polling_cores(&self) -> Option<usize> {
         let (relay, load) = cores::polling_threads(self.scenario, self.plans, self.machine?.cores as usize)?;
 
@@ -198,6 +233,13 @@ impl Sizer<'_> {
         }
         most
     }
+}
+
+/// Adds a machine's stations to its lab's use. On a machine that `is_ground` all their packets cross the real network.
+fn with_stations(lab: Use, station_cores: Option<&f64>, is_ground: bool) -> Use {
+    let lab_cores = lab.lab_cores + station_cores.unwrap_or(&0.0);
+    let system_cores = if is_ground { lab_cores * costs::GROUND_SYSTEM_TIME } else { 0.0 };
+    Use { lab_cores, system_cores, ..lab }
 }
 
 /// The 95th percentile of busy cores, with each step weighted by the number of copies on the machine.

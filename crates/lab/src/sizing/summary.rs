@@ -59,7 +59,11 @@ impl Run {
             "  All hosts      {:.1} cores and {mean} of memory on average; at most {peak}, and {disk} of disk",
             self.cores
         )?;
-        writeln!(f, "  The lab        {:.1} cores", self.lab_cores)?;
+        writeln!(
+            f,
+            "  The lab        {:.1} cores, and {:.1} for stations",
+            self.lab_cores, self.station_cores
+        )?;
         let busiest = &self.busiest_machine;
         writeln!(
             f,
@@ -72,6 +76,13 @@ impl Run {
             self.busy_cores_p95 + self.polling_cores as f64
         )?;
         if self.machines > self.ground_machines {
+            let ground = &self.busiest_ground_machine;
+            let memory = gib(ground.memory_mib);
+            writeln!(
+                f,
+                "  The ground     at most {:.1} cores and {memory} of memory on one machine",
+                ground.cores()
+            )?;
             let pair = self.busiest_pair_mbit;
             writeln!(
                 f,
@@ -82,6 +93,9 @@ impl Run {
         let Some(machine) = machine else { return Ok(()) };
         let (tightest, strain) = self.strain(machine);
         writeln!(f, "  Tightest       {tightest}, at {:.0}% of what is safe to use", 100.0 * strain)?;
+        if !machine.holds(&self.busiest_ground_machine) {
+            writeln!(f, "  The ground does not fit. Raise fleet.ground_machines, or leave it to the plan.")?;
+        }
         if self.busiest_pair_mbit.with_bases > machine.pair_mbit {
             writeln!(
                 f,

@@ -25,7 +25,7 @@ pub struct BaseMetadata {
     attempts: Vec<(Subject, Digest, HostId)>,
     last_chance: Option<Subject>,
     #[serde(skip_deserializing)]
-    provenance: Vec<Load>,
+    provenance: Provenance,
     #[serde(skip_deserializing)]
     is_collected: bool,
 }
@@ -39,6 +39,11 @@ impl BaseMetadata {
         base.is_collected = trailing(&mut bytes)?;
         at_end(base, bytes)
     }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Provenance {
+    loads: Vec<Load>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -43,7 +43,7 @@ use self::own_tokens::OwnTokens;
 use self::route::Route;
 use self::shared_clients::SharedClients;
 use self::table::Table;
-pub use self::wait::wait_any;
+pub use self::wait::{wait_any, wait_any_beside};
 use crate::certificate::Certificate;
 use crate::config::{Config, LEAST_PACKET_SIZE};
 use crate::event::{Event, Peer, Slot};

@@ -17,6 +17,8 @@ use crate::own_packets::{Name, OwnPackets};
 
 /// QUIC sees none of our packets, and would take the connection for idle.
 const PING_EVERY: Duration = Duration::from_secs(1);
+/// Only QUIC can tell that a peer whose report is overdue has restarted.
+const PING_SILENT_PEER_EVERY: Duration = Duration::from_millis(20);
 
 impl Endpoint {
     /// Only hosts and stations have them. Other connections are seldom busy, and their addresses may change.
@@ -50,8 +52,9 @@ impl Endpoint {
             return_to_streams(own, current_route(&mut self.routes, peer, handle));
         }
         link.needs_quic |= !own.is_open();
+        let interval = if own.is_report_overdue(now) { PING_SILENT_PEER_EVERY } else { PING_EVERY };
         let has_sent = link.transmit_own_packets(&mut self.socket, now);
-        if is_late || (has_sent && now >= link.pinged_at + PING_EVERY.min(self.config.idle_timeout / 4)) {
+        if is_late || (has_sent && now >= link.pinged_at + interval.min(self.config.idle_timeout / 4)) {
             link.ping(now);
         }
     }

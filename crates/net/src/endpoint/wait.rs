@@ -67,6 +67,11 @@ pub fn wait_any(endpoints: &mut [&mut Endpoint], until: Option<Instant>) {
     sleep(endpoints, [None, None], until);
 }
 
+/// As [`wait_any`], but also ends when `readable` can be read.
+pub fn wait_any_beside(endpoints: &mut [&mut Endpoint], readable: BorrowedFd<'_>, until: Option<Instant>) {
+    sleep(endpoints, [Some(PollFd::new(readable, PollFlags::POLLIN)), None], until);
+}
+
 fn sleep(endpoints: &mut [&mut Endpoint], others: [Option<PollFd<'_>>; 2], until: Option<Instant>) {
     let until = endpoints.iter().filter_map(|endpoint| endpoint.next_deadline()).chain(until).min();
     let timeout = until.map(|until| until.saturating_duration_since(Instant::now()));

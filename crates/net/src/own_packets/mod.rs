@@ -1,14 +1,15 @@
-//! Packets of our own, which carry a live connection's messages and datagrams while its path loses and delays nothing.
+//! Packets of our own, which carry a live connection's messages and datagrams while its path loses nothing.
 //!
 //! They cost less than QUIC's because they repair nothing and control no congestion. Every packet reports the newest that has
-//! arrived from the other end. If a report shows a gap or is late, what is unreported goes on the lanes' streams, and so does
+//! arrived from the other end. If a report shows a gap or none comes, what is unreported goes on the lanes' streams, and so does
 //! all that follows, until a probe finds the path sound again. See `journal/own-packets.md`.
 //!
 //! Ends send datagrams, and lanes' messages of up to 256 KiB, in packets of our own, which begin with `ff 6c`. These
 //! are sealed with AES-128-GCM under keys exported from the connection, and a replay is dropped. Each reports the
 //! newest packet that has arrived, and the last gap. A report leaves within 4 ms of a message, and 20 ms of a datagram.
-//! After a gap, or a report that is 6 ms later than the fastest round trip allows, unreported messages go on their
-//! streams, and QUIC carries everything until a probe is answered in time. No probe leaves within 2 s of a loss.
+//! It is overdue 6 ms after the fastest round trip allows. After a gap, or once the last packet's report is overdue, or any
+//! packet's by 80 ms, unreported messages go on their streams. QUIC then carries everything until a probe is answered in
+//! time. No probe leaves within 2 s of a loss.
 
 mod packet;
 mod reader;
@@ -37,6 +38,9 @@ const REPORT_MESSAGES_WITHIN: Duration = Duration::from_millis(4);
 const REPORT_DATAGRAMS_WITHIN: Duration = Duration::from_millis(20);
 /// How much later than the fastest round trip a report may come, beyond the receiver's own wait.
 const LONGEST_DELAY: Duration = Duration::from_millis(6);
+/// While later packets follow, a loss shows as a gap. An overdue report then mostly means that the peer is short of time,
+/// and QUIC would take more of that. So it is waited for this much longer.
+const LONGEST_STALL: Duration = Duration::from_millis(80);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A path must lose nothing for this long before it is probed.
 const PAUSE_AFTER_LOSS: Duration = Duration::from_secs(2);
@@ -171,6 +175,10 @@ impl OwnPackets {
         !self.unreported.is_empty() || self.datagram_packets.is_some()
     }
 
+    pub fn is_report_overdue(&self, now: Instant) -> bool {
+        self.awaited().any(|[oldest, _]| oldest <= now)
+    }
+
     /// Pauses if a report is late, and returns whether one was.
     pub fn pause_if_late(&mut self, now: Instant) -> bool {
         let is_late = self.report_late_at().is_some_and(|at| at <= now);
@@ -283,8 +291,14 @@ impl OwnPackets {
         reported_by + self.path.min_rtt + LONGEST_DELAY
     }
 
+    /// When the reports of the oldest and of the newest packet are overdue, for messages and for datagrams.
+    fn awaited(&self) -> impl Iterator<Item = [Instant; 2]> {
+        let messages = self.unreported.front().zip(self.unreported.back());
+        let datagrams = self.datagram_packets.map(|packets| packets.map(|(_, late_at)| late_at));
+        messages.map(|(oldest, newest)| [oldest.late_at, newest.late_at]).into_iter().chain(datagrams)
+    }
+
     fn report_late_at(&self) -> Option<Instant> {
-        let datagrams = self.datagram_packets.map(|[oldest, _]| oldest.1);
-        self.unreported.front().map(|it| it.late_at).into_iter().chain(datagrams).min()
+        self.awaited().map(|[oldest, newest]| newest.min(oldest + LONGEST_STALL)).min()
     }
 }

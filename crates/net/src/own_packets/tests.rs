@@ -252,3 +252,36 @@ fn a_path_with_a_queue_or_with_losses_is_left_to_quic() {
     ends.sender.try_to_open(ends.now, || Path { lost_packets: 1, ..PATH });
     assert!(ends.flush().is_empty() && !ends.probe(2 * PROBE_EVERY, REPORT_MESSAGES_WITHIN));
 }
+
+/// A message in each millisecond, of which the peer reads none. Returns the packets.
+fn send_to_stalled_peer(ends: &mut Ends, milliseconds: u32) -> Vec<BytesMut> {
+    let send = |_| {
+        ends.now += MS;
+        ends.send("entry".into());
+        ends.flush()
+    };
+    (0..milliseconds).flat_map(send).collect()
+}
+
+#[test]
+fn a_busy_connection_sends_nothing_twice_while_its_peer_waits_for_a_core() {
+    let mut ends = Ends::open();
+    let packets = send_to_stalled_peer(&mut ends, 60);
+    assert!(ends.sender.is_report_overdue(ends.now));
+    packets.into_iter().for_each(|packet| ends.arrive(packet));
+    ends.report_after(REPORT_MESSAGES_WITHIN);
+    ends.flush();
+    assert!(ends.sender.is_open() && ends.stream.is_empty() && !ends.sender.is_unanswered());
+    assert_eq!(ends.delivered.len(), 60);
+}
+
+#[test]
+fn the_streams_take_over_soon_after_a_last_message_and_later_on_a_busy_connection() {
+    for (sending, idle) in [(1, 11), (30, 11), (92, 0)] {
+        let mut ends = Ends::open();
+        send_to_stalled_peer(&mut ends, sending);
+        ends.now += idle * MS;
+        ends.flush();
+        assert_eq!(ends.stream.len(), sending as usize);
+    }
+}

@@ -15,9 +15,21 @@ pub(super) struct PendingReports {
     /// Inputs become pending in order, so none up to here still can, whatever an old page says.
     told_through: Seq,
     pending: BTreeSet<Seq>,
+    /// An earlier connection may have been told that any input up to here is pending.
+    inherited: Seq,
 }
 
 impl PendingReports {
+    pub fn after(inherited: Seq) -> Self {
+        Self { inherited, ..Self::default() }
+    }
+
+    /// A client is told `Closed` only if the app has finished with all its inputs, and no page need have said so.
+    pub fn on_closed(&mut self, events: &mut VecDeque<ClientEvent>) {
+        let last = self.pending.last().copied().unwrap_or_default().max(self.inherited);
+        self.settle(Seq(1)..last.next(), events);
+    }
+
     /// Inputs after `acknowledged` wait for a later page.
     pub fn on_page(&mut self, page: &PendingInputs, acknowledged: Seq, events: &mut VecDeque<ClientEvent>) {
         let (mut next, end) = (page.among.start, page.among.end.min(acknowledged.next()));
@@ -72,5 +84,25 @@ mod tests {
         assert_eq!(hear(4..7, &[6], 9), [settled(4, 5), pending(6)]);
         assert_eq!(hear(1..7, &[], 9), [settled(1, 6)]);
         assert_eq!(hear(1..7, &[], 9), []);
+    }
+
+    /// O2920.
+    #[test]
+    fn a_close_settles_what_this_connection_or_an_earlier_one_may_have_reported() {
+        let at_close = |inherited, pending: Option<u64>| {
+            let (mut reports, mut events) = (PendingReports::after(Seq(inherited)), VecDeque::new());
+            if let Some(number) = pending.map(Seq) {
+                let page = PendingInputs {
+                    among: Seq(1)..number.next(),
+                    runs: std::iter::once(number..number.next()).collect(),
+                };
+                reports.on_page(&page, number, &mut VecDeque::new());
+            }
+            reports.on_closed(&mut events);
+            events
+        };
+        assert_eq!(at_close(0, None), []);
+        assert_eq!(at_close(0, Some(3)), [ClientEvent::Settled(Seq(1)..=Seq(3))]);
+        assert_eq!(at_close(5, None), [ClientEvent::Settled(Seq(1)..=Seq(5))]);
     }
 }

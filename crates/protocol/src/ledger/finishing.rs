@@ -36,7 +36,7 @@ impl Ledger {
         self.closing_time.filter(|_| self.finishing.is_some() && self.owes_last_turn())
     }
 
-    pub(crate) fn has_had_last_turn(&self) -> bool {
+    pub fn has_had_last_turn(&self) -> bool {
         self.finishing.is_some_and(|it| it.last_turn_until.is_some())
     }
 

@@ -67,8 +67,10 @@ impl Ledger {
                 && outputs.last() > outputs.settled()
                 && !unconfirmed_clients.contains(client)
         });
+        // A command's tickets are the close's own, one for every client, and only have those told `Discarded`.
+        let inputs = self.has_unread_input.map_or_else(|| self.clients.tickets().count() as u64, u64::from);
         Owed {
-            inputs: Some(if_owner(self.clients.tickets().count() as u64)),
+            inputs: Some(if_owner(inputs)),
             jobs: if_owner(self.jobs.unanswered()),
             effects: self.unanswered_effects(),
             calls: self.calls.pending().count() as u64,

@@ -8,7 +8,8 @@
 //! until [witnesses](Witnesses) outvote it. Meanwhile its member takes no state, and if it votes, no voter is replaced and
 //! nothing is emitted.
 //!
-//! Each state lists the copies that it has passed through, and two that share a past which the member lacks count as one. If
+//! Each state lists the copies that it has passed through, and two that share a past which the member lacks count as one,
+//! unless it has passed a [check](crate::StateCheck) since. If
 //! the member does not know which host recorded the entry, nobody is a donor until two have got past it. The member and the
 //! source both store the disagreement. The source forgets that of a silent member once it has been outvoted.
 

@@ -5,7 +5,6 @@
 //! promises to make any later leader wait at least that long. Every election includes one member
 //! of that majority, whose vote carries what is left of the promise.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::timing::LONGEST_TIMEOUT;
@@ -19,7 +18,7 @@ pub(super) struct Lease {
     promised_until: Time,
     /// The latest stamp that each follower has echoed in this member's current term as leader, and the latest end
     /// of a lease that it has granted.
-    echoed: BTreeMap<MemberId, (Time, Time)>,
+    echoed: Vec<(MemberId, (Time, Time))>,
     /// An earlier leader may emit until then.
     wait_until: Time,
 }
@@ -69,12 +68,16 @@ impl Lease {
     }
 
     pub fn echoed(&mut self, now: Time, by: MemberId, stamp: Time, timeout: Timeout) {
-        let ((latest, until), stamp) = (self.echoed.entry(by).or_default(), stamp.min(now));
+        let place = self.echoed.iter().position(|&(member, _)| member == by).unwrap_or_else(|| {
+            self.echoed.push((by, Default::default()));
+            self.echoed.len() - 1
+        });
+        let ((latest, until), stamp) = (&mut self.echoed[place].1, stamp.min(now));
         (*latest, *until) = (stamp.max(*latest), (stamp + timeout.lease()).max(*until));
     }
 
     pub fn keep_only(&mut self, crew: &Crew) {
-        self.echoed.retain(|&member, _| crew.contains(member));
+        self.echoed.retain(|&(member, _)| crew.contains(member));
     }
 
     /// When the leader `me` must stop emitting, unless it hears more.
@@ -90,9 +93,11 @@ impl Lease {
     fn of_majority(&self, me: MemberId, crew: &Crew, part: impl Fn(&(Time, Time)) -> Time) -> Time {
         let has_majority = |&time: &Time| {
             crew.majority(|member| {
-                member == me || self.echoed.get(&member).is_some_and(|it| part(it) >= time)
+                member == me || self.echoed.iter().any(|(by, it)| *by == member && part(it) >= time)
             })
         };
-        self.echoed.values().map(&part).filter(has_majority).max().unwrap_or(Time::ZERO)
+        let times = self.echoed.iter().map(|(_, it)| part(it));
+        times
+            .fold(Time::ZERO, |latest, time| if time > latest && has_majority(&time) { time } else { latest })
     }
 }

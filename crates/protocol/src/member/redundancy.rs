@@ -3,8 +3,6 @@
 //! A commit shows only that two voters have the entries. A voter that has just replaced another may have nothing to
 //! replay them on. Its vote still counts, so that the crew can change and the voter can get a base.
 
-use std::collections::BTreeMap;
-
 use crate::timing::LEASE;
 use crate::{Crew, Index, MemberId, Time};
 
@@ -12,7 +10,7 @@ use crate::{Crew, Index, MemberId, Time};
 #[derive(Default)]
 pub(super) struct Redundancy {
     /// How far each member's disk can rebuild the session, and when that was heard.
-    disks: BTreeMap<MemberId, (Index, Time)>,
+    disks: Vec<(MemberId, Index, Time)>,
     through: Index,
 }
 
@@ -25,15 +23,18 @@ impl Redundancy {
     /// `through` is `None` if the member lacks a base or a bundle.
     pub fn note(&mut self, now: Time, crew: &Crew, member: MemberId, through: Option<Index>) {
         // A member that has fallen silent may have lost its disk.
-        self.disks.retain(|&other, &mut (_, heard)| other != member && now.since(heard) < LEASE);
-        self.disks.extend(through.map(|through| (member, (through, now))));
+        self.disks.retain(|&(other, _, heard)| other != member && now.since(heard) < LEASE);
+        self.disks.extend(through.map(|through| (member, through, now)));
 
         // A recovery asks only the voters' hosts. In a joint crew, one host can vote under two identities.
-        let voters = || crew.electors().filter_map(|voter| Some((voter.host(), self.disks.get(&voter)?.0)));
-        let with_another = |(host, own): (_, Index)| {
-            voters().filter(|&(other, _)| other != host).map(|(_, theirs)| own.min(theirs)).max()
-        };
-        self.through = voters().filter_map(with_another).fold(self.through, Index::max);
+        let before = self.through;
+        let ahead =
+            self.disks.iter().filter(|it| it.1 > before && crew.electors().any(|voter| voter == it.0));
+        for &(voter, own, _) in ahead.clone() {
+            for &(_, theirs, _) in ahead.clone().filter(|(other, ..)| other.host() != voter.host()) {
+                self.through = self.through.max(own.min(theirs));
+            }
+        }
     }
 }
 

@@ -2,17 +2,13 @@
 //!
 //! A census finds only the disks that are there. One that turns up after the confirmation may still show that the
 //! crew came back from old disks. Its members then give up their identities, so the session is recovered again,
-//! and that recovery's census holds it for an operator.
+//! and that recovery waits for an operator. Each member stores the proof, since the disk that showed it may be lost.
+
+use std::collections::BTreeSet;
 
 use super::Node;
 use crate::wire::PeerBody;
-use crate::{Crew, Evidence, HostId, SessionId, Term, Time};
-
-/// The host that last stopped a crew, and the recovery that the crew had then confirmed.
-pub(super) struct Contradiction {
-    by: HostId,
-    confirmed: Term,
-}
+use crate::{Crew, Evidence, HostId, SessionId, Time};
 
 impl Node {
     /// Call it whenever a message shows that `crew` is running.
@@ -49,10 +45,10 @@ impl Node {
         if !crew.serves_without(evidence) {
             return;
         }
-        self.contradictions.insert(session, Contradiction { by, confirmed: crew.confirmed });
+        let (others, ctx) = (crew.hosts(), &mut self.host.at(now, session));
+        replica.member.consensus.record_host_ahead(ctx, by);
         replica.is_contradicted = true;
         // Only the source may have heard of it.
-        let (others, ctx) = (crew.hosts(), &mut self.host.at(now, session));
         let me = ctx.host.id;
         for host in others.into_iter().filter(|&host| host != me && replica.source.is_some()) {
             ctx.send(host, PeerBody::Contradiction { by, evidence: Box::new(evidence.clone()) });
@@ -63,9 +59,9 @@ impl Node {
         }
     }
 
-    /// The next census must ask that host even if the sky does not list it, or the crew would be confirmed again.
-    pub(super) fn contradicted_by(&self, session: SessionId) -> Option<HostId> {
-        let Contradiction { by, confirmed } = *self.contradictions.get(&session)?;
-        (self.newest_crew(session)?.confirmed == confirmed).then_some(by)
+    /// The next census must ask those hosts even if the sky does not list them, since they may know more.
+    pub(super) fn contradicted_by(&self, session: SessionId) -> BTreeSet<HostId> {
+        let joined = self.replicas.get(&session).map(|it| it.member.consensus.hosts_ahead());
+        joined.or_else(|| Some(self.newest_crew(session)?.hosts_ahead.clone())).unwrap_or_default()
     }
 }

@@ -114,6 +114,12 @@ impl Node {
         joined.or(self.recovered_replicas.get(&session).map(|it| it.held_log().end))
     }
 
+    /// `None` if this disk may lack something that its host has acknowledged. Only one that has not restarted can tell.
+    pub(super) fn end_of_whole_log(&self, session: SessionId) -> Option<Position> {
+        let consensus = &self.replicas.get(&session)?.member.consensus;
+        Some(consensus.end()).filter(|&end| end >= consensus.metadata().bounds.whole_from)
+    }
+
     /// Those that the log does not lead to.
     pub(super) fn stray_bases(&self, session: SessionId) -> Vec<Position> {
         let joined = self.replicas.get(&session).map(|replica| replica.member.stray_bases());

@@ -248,7 +248,14 @@ impl Node {
         if let Some(crew) = self.newest_crew(session).cloned() {
             let owner = self.logged_owner(session);
             let spec = if let Trace::Held { spec, .. } = self.trace(session) { Some(spec) } else { None };
-            self.retire(now, session, Tombstone::forced(crew, owner, spec.as_deref()));
+            let end =
+                self.end_of_whole_log(session).filter(|_| crew.version >= crate::ProtocolVersion::SEVEN);
+            let deleted_log = end.map(|end| Box::new((self.host.id, end)));
+            self.retire(
+                now,
+                session,
+                Tombstone { deleted_log, ..Tombstone::forced(crew, owner, spec.as_deref()) },
+            );
             self.host.at(now, session).sync_within(Duration::ZERO);
         }
     }
@@ -268,6 +275,7 @@ impl Node {
             draining: self.host.draining,
             disk_failing: self.host.disk_failing || self.hung_disk(now).is_some(),
             sessions,
+            unrecorded_saves: Vec::new(),
         }
     }
 }

@@ -1,11 +1,13 @@
 //! A host's answers to the polls by which stations are refilled, and the refusals that it passes on for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::Node;
 use crate::wire::{Holdings, HostRequest, NO_DATA, Poll, Reason, Remains, ToStation};
-use crate::{Action, End, Ending, Facts, LastCrew, SessionId, SiteName, StationId, Term, Time};
+use crate::{
+    Action, End, Ending, Facts, LastCrew, ProtocolVersion, SessionId, SiteName, StationId, Term, Time,
+};
 
 /// A few packets' worth, since the loss of one loses them all.
 const LISTED_AT_ONCE: usize = 64;
@@ -19,9 +21,22 @@ pub(super) struct Polls {
     samples: BTreeMap<SiteName, SessionId>,
     /// The stations whose lists have lacked closes that were in doubt. They are asked to begin again.
     short_lists: BTreeSet<StationId>,
+    /// The latest forced closes of each site that have reached no host of their crews. Only its stations store those, so one
+    /// that has restarted, perhaps on an old disk, is told of them.
+    discarded: BTreeMap<SiteName, VecDeque<SessionId>>,
 }
 
 impl Polls {
+    fn remember_discarded(&mut self, site: SiteName, sessions: &[SessionId]) {
+        for &session in sessions.iter().take(LISTED_AT_ONCE) {
+            let known = self.discarded.entry(site).or_default();
+            if !known.contains(&session) {
+                known.push_front(session);
+                known.truncate(LISTED_AT_ONCE);
+            }
+        }
+    }
+
     /// What the stations of `site` have for the clients of a session that has no crew, and the term to tell it in.
     pub fn refusal(
         &self,
@@ -60,9 +75,13 @@ impl Node {
         let next = listed.get(LISTED_AT_ONCE).copied().or(lists_again.then_some(first));
         listed.truncate(LISTED_AT_ONCE);
         let asked = listed.iter().chain(&poll.unheard);
+        let held = asked.filter_map(|&it| Some((it, self.remains(it, station.site)?)));
+        let has_started =
+            poll.list_from == Some(first) && self.host.cluster_version >= ProtocolVersion::SEVEN;
+        let discarded = self.polls.discarded.get(&station.site).filter(|_| has_started).into_iter().flatten();
         let holdings = Holdings {
             from: poll.to,
-            sessions: asked.filter_map(|&it| Some((it, self.remains(it, station.site)?))).collect(),
+            sessions: held.chain(discarded.map(|&it| (it, Remains::Discarded))).collect(),
             listed_from: poll.list_from,
             next,
             sample: self.polls.samples.get(&station.site).copied().filter(|_| poll.list_from.is_some()),
@@ -75,6 +94,7 @@ impl Node {
         if let Some(sample) = poll.sample {
             self.polls.samples.entry(station.site).or_insert(sample);
         }
+        self.polls.remember_discarded(station.site, &poll.discarded);
         self.polls.latest.retain(|_, (at, _)| now.since(*at) < POLL_LIFE);
         self.polls.latest.insert(station, (now, poll));
     }

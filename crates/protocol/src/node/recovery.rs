@@ -79,8 +79,9 @@ pub(super) struct Recovery {
     stalemate_since: Option<Time>,
     /// The hosts that have shown the tombstone of a close.
     closed_on: BTreeSet<HostId>,
-    /// The hosts whose last answer was such a tombstone, even of a close that the crew has outlived.
-    deleted_on: BTreeSet<HostId>,
+    /// The hosts whose last answer was such a tombstone, even of a close that the crew has outlived. Each comes with the end
+    /// of [the log that it deleted](Tombstone::deleted_log), if that is known and was of this crew's history.
+    deleted_on: BTreeMap<HostId, Option<Position>>,
     pub ended: Option<Tombstone>,
 }
 
@@ -107,7 +108,7 @@ impl Recovery {
             given_up: BTreeSet::new(),
             stalemate_since: None,
             closed_on: BTreeSet::new(),
-            deleted_on: BTreeSet::new(),
+            deleted_on: BTreeMap::new(),
             ended: None,
         }
     }
@@ -171,7 +172,7 @@ impl Recovery {
     }
 
     pub fn has_lost_a_voter_to_a_close(&self) -> bool {
-        self.crew.electors().any(|voter| self.deleted_on.contains(&voter.host()))
+        self.crew.electors().any(|voter| self.deleted_on.contains_key(&voter.host()))
     }
 
     pub fn on_probe_reply(&mut self, now: Time, from: HostId, reply: ProbeReply) {
@@ -202,9 +203,13 @@ impl Recovery {
             let spare = self.spare_if_given_up(from, &reply.holding);
             self.given_up.remove(&from);
             self.given_up.extend(spare.map(|_| from));
-            let is_deleted = matches!(reply.holding, Holding::Retired(Tombstone { ending: Some(_), .. }));
             self.deleted_on.remove(&from);
-            self.deleted_on.extend(is_deleted.then_some(from));
+            if let Holding::Retired(Tombstone { ending: Some(_), crew, deleted_log, .. }) = &reply.holding {
+                let own = deleted_log
+                    .as_deref()
+                    .filter(|&&(host, end)| host == from && !self.crew.has_left_out(crew, end));
+                self.deleted_on.insert(from, own.map(|&(_, end)| end));
+            }
             let holding = spare.map_or(reply.holding, |spare| Holding::Nothing { spare });
             self.answers.insert(from, (holding, asked_at));
             self.lacking.remove(&from);
@@ -391,6 +396,18 @@ impl Recovery {
         if is_rival { &self.own.0 } else { &self.crew }
     }
 
+    /// The proofs on any voter's disk that no confirmation, and no accepted loss, has dealt with since.
+    fn hosts_ahead(&self) -> BTreeSet<HostId> {
+        let stored = self.answers.values().filter_map(|(holding, _)| match holding {
+            Holding::Recovered { stored, .. } => Some(&stored.0),
+            _ => None,
+        });
+        let Crew { confirmed, loss_accepted, .. } = self.crew;
+        let crews = stored.chain([&self.own.0, &self.crew]);
+        let current = crews.filter(|it| it.confirmed == confirmed && it.loss_accepted >= loss_accepted);
+        current.flat_map(|it| &it.hosts_ahead).copied().collect()
+    }
+
     fn decide_recovery(&self, ctx: &mut Context, own: HeldLog) -> Option<Finding> {
         let me = ctx.host.id;
         self.crew.electors().find(|member| member.host() == me)?;
@@ -443,9 +460,10 @@ impl Recovery {
             .map_or(Term(0), |_| Term::least_generation_at(ctx.host.sky_time));
         let term = latest_term.max(self.shut_out_by).max(first).jump(ctx.host.random());
         let version = self.crew.version.max(self.own.0.version);
+        let held_no_more = |voter: MemberId| matches!(self.deleted_on.get(&voter.host()), Some(&Some(deleted)) if deleted <= end);
         // An earlier attempt may have filled the disk that it found empty.
         let is_short = last_short > self.crew.confirmed
-            || self.crew.electors().any(|voter| !is_whole(&logs, voter))
+            || self.crew.electors().any(|voter| !is_whole(&logs, voter) && !held_no_more(voter))
             || logs.values().any(|log| log.is_damaged && log.end > end);
         let crew = Crew {
             since: Position { term, index: Index(end.index.0 + 1) },
@@ -453,6 +471,7 @@ impl Recovery {
             outgoing: rename(&self.crew.outgoing),
             learners: Vec::new(),
             reformed: term,
+            hosts_ahead: self.hosts_ahead(),
             stopped_at: self.stopped_at,
             version,
             short_of_a_disk: if is_short && version >= ProtocolVersion::SEVEN { term } else { Term(0) },

@@ -51,23 +51,29 @@ impl Replicas {
 
     /// In the order of their sessions.
     pub fn for_each_due(&mut self, now: Time, mut poll: impl FnMut(SessionId, &mut Replica)) {
-        if self.earliest <= now {
-            self.earliest = Time::NEVER;
-            self.touched.extend(self.all.keys());
-        }
-        make_set(&mut self.touched);
-        for session in self.touched.drain(..) {
-            let Some(replica) = self.all.get_mut(&session) else { continue };
+        let are_all_due = self.earliest <= now;
+        let mut earliest = if are_all_due { Time::NEVER } else { self.earliest };
+        let mut visit = |session, replica: &mut Replica| {
             if replica.deadline() <= now {
                 poll(session, replica);
             }
-            self.earliest = self.earliest.min(replica.deadline());
+            earliest = earliest.min(replica.deadline());
             if !replica.member.consensus.is_synced()
                 && let Err(place) = self.writing.binary_search(&session)
             {
                 self.writing.insert(place, session);
             }
+        };
+        if are_all_due {
+            self.all.iter_mut().for_each(|(&session, replica)| visit(session, replica));
+        } else {
+            make_set(&mut self.touched);
+            for session in &self.touched {
+                self.all.get_mut(session).into_iter().for_each(|replica| visit(*session, replica));
+            }
         }
+        self.touched.clear();
+        self.earliest = earliest;
     }
 
     /// Visits at least those that have writes which are not synced.

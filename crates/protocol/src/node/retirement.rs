@@ -85,7 +85,6 @@ impl Node {
         ctx.host.senders.remove(&session);
         ctx.need(Need::Forget(session));
         ctx.notice(Notice::Retired);
-        self.contradictions.remove(&session);
         self.discarded.remove(&session);
         self.keep_tombstone(session, tombstone);
     }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use self::repeats::Repeats;
 use crate::attempts::Attempts;
-use crate::wire::CallNews;
+use crate::wire::{CallNews, Doubt};
 use crate::{
-    CallOutcome, Calls, Claim, HostId, RequestEnd, RequestId, Seq, ServiceAnswer, Term, Time,
-    is_gateway_error,
+    CallOutcome, Calls, Claim, HostId, ProtocolVersion, RequestEnd, RequestId, Seq, ServiceAnswer, Term,
+    Time, is_gateway_error,
 };
 
 /// One session's, by call and by the term of the claim.
@@ -22,6 +22,8 @@ pub(crate) struct Senders(BTreeMap<(Seq, Term), Sender>);
 
 pub(crate) struct Sender {
     claim: (Seq, Term),
+    /// The session's, when it was claimed.
+    version: ProtocolVersion,
     attempts: Attempts,
     /// Only for a service that honours keys.
     repeats: Option<Repeats>,
@@ -39,18 +41,31 @@ pub(crate) struct Sender {
     asker: Option<HostId>,
 }
 
+/// What a source inherits with a call that was claimed before.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EarlierRequests {
+    /// `None` if none of them can have arrived.
+    pub doubt: Option<Doubt>,
+    pub wait: Duration,
+}
+
 impl Senders {
     /// Call it before the claim is logged.
-    pub fn begin(&mut self, now: Time, term: Term, claim: Claim, wait: Duration) {
-        let mut attempts = Attempts::default();
-        if claim.is_repeat {
-            attempts.begin_term(now, term, || claim.call);
-        }
+    pub fn begin(
+        &mut self,
+        now: Time,
+        term: Term,
+        version: ProtocolVersion,
+        claim: Claim,
+        earlier: EarlierRequests,
+    ) {
+        let attempts = earlier.doubt.map(|it| Attempts::taking_over(now, term, claim.call, it));
         self.0.entry((claim.call, term)).or_insert(Sender {
             claim: (claim.call, term),
-            attempts,
+            version,
+            attempts: attempts.unwrap_or_default(),
             repeats: claim.is_keyed.then(Repeats::default),
-            not_before: now + wait,
+            not_before: now + earlier.wait,
             open: BTreeSet::new(),
             may_have_arrived: claim.is_repeat,
             failure: None,
@@ -126,6 +141,10 @@ impl Sender {
             None => CallNews::Released {
                 may_have_arrived: self.may_have_arrived,
                 wait: self.not_before.max(self.attempts.due_at(self.claim.0)).since(now),
+                doubt: match self.version >= ProtocolVersion::SEVEN {
+                    true => self.attempts.doubt(now),
+                    false => Doubt::default(),
+                },
             },
         }
     }

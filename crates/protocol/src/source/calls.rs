@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::ledger::OpenCall;
-use crate::wire::{CallNews, PeerBody};
+use crate::senders::EarlierRequests;
+use crate::wire::{CallNews, Doubt, PeerBody};
 use crate::{
     Action, BundleHash, CallOutcome, CallRequest, CallResult, Claim, Closure, Event, LONGEST_REQUEST, Ledger,
-    Note, Position, Seq, Term, Time,
+    Note, Position, ProtocolVersion, Seq, Term, Time,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
@@ -52,6 +53,7 @@ struct Inquiry {
 /// A source that holds its lease, in a session that may call.
 pub(super) struct Calling<'a, N> {
     pub term: Term,
+    pub version: ProtocolVersion,
     pub bundle: BundleHash,
     pub committed: &'a Ledger,
     /// Whether the stations have noted this call, and the entry that claims it. If not, they are asked to.
@@ -84,7 +86,7 @@ impl CallQueues {
                 _ if pending.is_ended => None,
                 Some((_, at)) if at.term == calling.term => pending.send(ctx, &mut calling, call, open, at),
                 _ if pending.is_claimed => None,
-                Some((claim, at)) => pending.take_over(ctx, calling.term, open, claim, at.term, notes),
+                Some((claim, at)) => pending.take_over(ctx, &calling, open, claim, at.term, notes),
                 None if call <= ledger.calls.last_lost => Some(CallOutcome::Unknown(
                     "a call with its number may have been sent before the session went back to older disks"
                         .into(),
@@ -97,7 +99,7 @@ impl CallQueues {
                 }
                 None if behind.is_some() => None,
                 None => {
-                    notes.push(pending.claim(ctx, calling.term, call, open, false, Duration::ZERO));
+                    notes.push(pending.claim(ctx, &calling, call, open, EarlierRequests::default()));
                     None
                 }
             };
@@ -139,15 +141,14 @@ impl Pending {
     fn claim(
         &mut self,
         ctx: &mut Context,
-        term: Term,
+        calling: &Calling<impl Sized>,
         call: Seq,
         open: &OpenCall,
-        is_repeat: bool,
-        wait: Duration,
+        earlier: EarlierRequests,
     ) -> Note {
         let (now, is_keyed) = (ctx.now, ctx.host.keyed_services.contains(&open.call.service));
-        let claim = Claim { call, host: ctx.host.id, is_keyed, is_repeat };
-        ctx.senders().begin(now, term, claim, wait);
+        let claim = Claim { call, host: ctx.host.id, is_keyed, is_repeat: earlier.doubt.is_some() };
+        ctx.senders().begin(now, calling.term, calling.version, claim, earlier);
         self.is_claimed = true;
         Note::Sending(claim.into())
     }
@@ -196,22 +197,22 @@ impl Pending {
     fn take_over(
         &mut self,
         ctx: &mut Context,
-        term: Term,
+        calling: &Calling<impl Sized>,
         open: &OpenCall,
         claim: Claim,
         claimed_in: Term,
         notes: &mut Vec<Note>,
     ) -> Option<CallOutcome> {
-        let (is_repeat, wait) = match self.ask(ctx, claim, claimed_in) {
+        let (doubt, wait) = match self.ask(ctx, claim, claimed_in) {
             CallNews::Running => return None,
             CallNews::Ended(outcome) => return Some(outcome),
-            CallNews::Released { may_have_arrived, wait } => (may_have_arrived, wait),
-            CallNews::Forgotten => (true, Duration::ZERO),
+            CallNews::Released { may_have_arrived, wait, doubt } => (may_have_arrived.then_some(doubt), wait),
+            CallNews::Forgotten => (Some(Doubt::default()), Duration::ZERO),
         };
-        if is_repeat && !(claim.is_keyed && ctx.host.keyed_services.contains(&open.call.service)) {
+        if doubt.is_some() && !(claim.is_keyed && ctx.host.keyed_services.contains(&open.call.service)) {
             return Some(sender_is_lost());
         }
-        notes.push(self.claim(ctx, term, claim.call, open, is_repeat, wait));
+        notes.push(self.claim(ctx, calling, claim.call, open, EarlierRequests { doubt, wait }));
         None
     }
 

@@ -31,9 +31,13 @@ pub(super) struct Confirmation {
     marks: Marks,
     unread: Vec<StationId>,
     awaited_grants: Vec<StationId>,
-    /// An operator has said that the crew's disks are current, or an earlier source has confirmed them, or the log
-    /// shows that no turn, effect or call can have followed it.
+    /// An operator has said that the crew's disks are current, or the log shows that no turn, effect or call can have
+    /// followed it.
     needs_no_mark: bool,
+    /// This source or an earlier one has confirmed the disks, and only the ledger has yet to say so.
+    is_crew_confirmed: bool,
+    /// As of the last look. No confirmation makes up for that, and a grant would end the stations' doubt.
+    may_have_ended: bool,
     /// The recovery did without a voter's disk, so one old disk among the others could hide a loss.
     needs_witnesses: bool,
     crew_waits_until: Time,
@@ -89,7 +93,9 @@ impl Confirmation {
             marks: Marks::default(),
             unread: Vec::new(),
             awaited_grants: Vec::new(),
-            needs_no_mark: (is_final && !may_send_more) || crew.is_confirmed(),
+            needs_no_mark: is_final && !may_send_more,
+            is_crew_confirmed: crew.is_confirmed(),
+            may_have_ended: false,
             needs_witnesses: crew.short_of_a_disk > crew.confirmed,
             objections_until: None,
             has_waited: false,
@@ -140,7 +146,7 @@ impl Confirmation {
     /// The crew's confirmation may be committed before the ledger's. From then on the stations note this very log.
     pub fn follow(&mut self, crew: &Crew) {
         if crew.confirmed >= self.reformed {
-            (self.rank, self.needs_no_mark) = (crew.rank(), true);
+            (self.rank, self.is_crew_confirmed) = (crew.rank(), true);
             self.keeps_lost_effects = true;
         }
     }
@@ -162,8 +168,13 @@ impl Confirmation {
         if self.marks == Marks::Held && self.needs_witnesses && !stations.restarted().is_empty() {
             self.marks = Marks::Unwitnessed(stations.restarted());
         }
+        self.may_have_ended = stations.may_have_forgotten_an_end();
         self.keeps_lost_effects |= stations.is_shut_out;
-        self.lasting.iter_mut().for_each(|it| it.merge(stations.recorded_lasting()));
+        // Only a session that has been raised records any, so this one's disks may be from before that.
+        let recorded = stations.recorded_lasting();
+        if recorded != Lasting::default() {
+            self.lasting.get_or_insert_default().merge(recorded);
+        }
         self.may_lack_claims |= matches!(self.marks, Marks::Missing | Marks::Unwitnessed(_));
         let records = stations.records().filter_map(|(_, record)| record);
         self.highest_mark = records.filter(|it| it.generation < self.reformed).filter_map(|it| it.mark).max();
@@ -207,7 +218,11 @@ impl Confirmation {
     fn marks_agree(&self) -> bool {
         match self.marks {
             Marks::Held => true,
-            Marks::Missing | Marks::Unwitnessed(_) => self.needs_no_mark || self.waiver.is_some(),
+            Marks::Missing | Marks::Unwitnessed(_) => {
+                self.needs_no_mark
+                    || self.waiver.is_some()
+                    || (self.is_crew_confirmed && !self.may_have_ended)
+            }
             Marks::Ahead(_) => self.waiver.is_some(),
             Marks::Unlisted | Marks::Unread(_) => false,
         }
@@ -394,10 +409,20 @@ impl Confirmation {
                 confirmed: self.reformed,
                 outgoing: Vec::new(),
                 hosts_ahead: [].into(),
+                version: crew.version.max(self.least_version()),
                 ..crew.clone()
             };
             if self.waiver.is_some() { crew.accepting_loss() } else { crew }
         })
+    }
+
+    fn lasting_after_a_loss(&self) -> Option<&Lasting> {
+        self.lasting.as_ref().filter(|_| self.was_waived || self.waiver.is_some())
+    }
+
+    /// The one that [its notes](Self::into_notes) need.
+    fn least_version(&self) -> ProtocolVersion {
+        self.lasting_after_a_loss().map_or(ProtocolVersion::FIRST, |_| ProtocolVersion::SEVEN)
     }
 
     /// The stations have noted `lacked` effects beyond those that the log has or counts as lost.
@@ -420,7 +445,7 @@ impl Confirmation {
         let lost = self.lost_effects.map(Note::LostEffects);
         let doubts_calls = self.has_open_calls && (self.may_lack_claims || self.waiver.is_some());
         let lost = lost.into_iter().chain(doubts_calls.then_some(Note::CallsInDoubt));
-        let lasting = self.lasting.filter(|_| self.was_waived || self.waiver.is_some());
+        let lasting = self.lasting_after_a_loss().cloned();
         let lost = lost.chain(
             lasting.map(|it| Note::AfterLoss(Lasting { track_jumps: it.track_jumps + 1, ..it }.into())),
         );
@@ -567,7 +592,14 @@ mod tests {
             history.iter().for_each(|step| ledger.then(step.clone()));
             let seal = if is_sealed { seals.seal(client, Term(1)) } else { 0 };
             let hello = Hello { acknowledged: Seq(5), term: Term(1), seal, ..Hello::default() };
-            let local = LocalClient { hello, at: ms(0), answered: false, warned: false, complaint: None };
+            let local = LocalClient {
+                hello,
+                at: ms(0),
+                answered: false,
+                warned: false,
+                complaint: None,
+                calm_since: ms(0),
+            };
             let mut confirmation = unopposed();
             confirmation.hear_objections(&ledger, &[(client, local)].into(), &Effects::after(Seq(0)), seals);
             (confirmation.is_disputed(), confirmation.is_in_doubt())

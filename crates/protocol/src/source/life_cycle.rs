@@ -381,7 +381,8 @@ impl LifeCycle {
         !self.is_suspended() && self.is_otherwise_open()
     }
 
-    fn is_otherwise_open(&self) -> bool {
+    /// Whether it would be open for turns but for a suspension.
+    pub fn is_otherwise_open(&self) -> bool {
         let is_owner = self.ownership.tenure == Tenure::Current && !self.is_closed_since();
         is_owner && self.confirmation.is_none() && self.closure == Closure::Open
     }

@@ -170,7 +170,9 @@ impl MembershipManager {
             |host: HostId| tracker.iter().any(|(m, follower)| m.host() == host && !follower.is_dead());
         // A host that waits for its base is not sent the log either, unless its vote is needed.
         let replacement = placement.replacement(ctx, member.consensus.crew(), tracker);
-        let can_wait = |host| placement.must_wait(host) && Some(host) != replacement;
+        let is_staggered =
+            |host| placement.staggers_invitation(now, host) && !self.invitations.contains_key(&host);
+        let can_wait = |host| (placement.must_wait(host) || is_staggered(host)) && Some(host) != replacement;
         let missing: Vec<_> =
             wanted.iter().copied().filter(|&host| !is_member(host) && !can_wait(host)).collect();
         self.invitations.retain(|&host, invitation| {
@@ -347,6 +349,9 @@ fn swap(
         };
         let is_last_resort = seeded.is_too_slow(now) && !placement.is_excluded(learner.host());
         let saves_majority = is_losing_majority && !placement.is_leaving(learner.host());
+        // The advice counts on every member, but only a voter can stand by.
+        let is_staggered = placement.staggers_vote(now, learner.host())
+            && (!can_serve(learner, seeded) || voters().any(|(it, follower)| can_serve(it, follower)));
         // Lower goes first. No two voters may share a host, so its own former self leads.
         let priority = |(voter, follower): (MemberId, &Follower)| match () {
             () if voter.host() == learner.host() => Some((0, voter)),
@@ -363,7 +368,7 @@ fn swap(
             () if !follower.has_base() => Some((2, voter)),
             // A base may be many seconds old when it arrives, and a slow host may never make that up.
             () if !follower.is_hot(now) => seeded.has_caught_up_once().then_some((2, voter)),
-            () if !seeded.is_hot(now) => None,
+            () if !seeded.is_hot(now) || is_staggered => None,
             () if placement.window(voter.host(), now).is_zero() => Some((3, voter)),
             () => Some((4, voter)),
         };

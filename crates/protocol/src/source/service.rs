@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use super::Source;
 use super::follower_tracker::Follower;
+use super::handover::NO_RETURN_FOR;
 use crate::context::Context;
 use crate::member::Member;
 use crate::{HOT, MemberId, Time};
@@ -122,6 +123,8 @@ impl Source {
         };
 
         let stalled = ctx.host.delays.stalls_after(sampled_at).sum();
+        // A host that sets before this one may have the session back would only make it move twice.
+        let least_window = self.placement.window(ctx.host.id, now).clamp(WORTH_A_MOVE, NO_RETURN_FOR);
         let gain = |(it, follower): (MemberId, &Follower)| {
             let report = follower.report.as_ref().filter(|it| it.lag.is_some_and(|lag| lag <= HOT))?;
             // No route between two followers is longer than the one through the source.
@@ -136,7 +139,7 @@ impl Source {
             // While a queue fills, each round trip takes longer than the last, so no second one is waited for.
             let has_quicker_links = own.links > 2 * theirs.links + PATIENCE / 2;
             let is_news = report.echo > self.service.well_at || has_quicker_links;
-            let could_serve = self.placement.window(it.host(), now) > WORTH_A_MOVE
+            let could_serve = self.placement.window(it.host(), now) > least_window
                 && !self.placement.is_excluded(it.host())
                 && !report.has_fled
                 && !report.is_paused

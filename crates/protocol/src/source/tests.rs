@@ -49,8 +49,14 @@ impl Harness {
 
     fn beside_one_that_keeps_up() -> Self {
         let (mut this, keeps_up) = (Self::connected(), ClientId(2));
-        let local_client =
-            LocalClient { hello: hello(), at: ms(0), answered: false, warned: false, complaint: None };
+        let local_client = LocalClient {
+            hello: hello(),
+            at: ms(0),
+            answered: false,
+            warned: false,
+            complaint: None,
+            calm_since: ms(0),
+        };
         this.local_clients.insert(keeps_up, local_client);
         this.serve();
         this.ledger.then(Step::Joined(keeps_up));
@@ -85,7 +91,14 @@ impl Harness {
     fn on_hello(&mut self, hello: Hello) -> Vec<Emit> {
         self.local_clients.insert(
             CLIENT,
-            LocalClient { hello, at: ms(self.now), answered: false, warned: false, complaint: None },
+            LocalClient {
+                hello,
+                at: ms(self.now),
+                answered: false,
+                warned: false,
+                complaint: None,
+                calm_since: ms(0),
+            },
         );
         self.serve()
     }

@@ -70,6 +70,11 @@ impl<C: Ord, T> HeldMessages<C, T> {
         });
     }
 
+    /// Those for which anything is held.
+    pub fn clients(&self) -> impl Iterator<Item = &C> {
+        self.queues.keys().map(|(_, client)| client)
+    }
+
     pub fn counts(&self) -> HeldCounts {
         self.counts
     }

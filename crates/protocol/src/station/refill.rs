@@ -186,6 +186,8 @@ impl<P: Clone> Station<P> {
                     }
                     facts
                 }
+                // That stops a crew, and deletes nothing on one host's word.
+                Remains::Discarded => Facts { end: End::Forced, ..Facts::default() },
                 Remains::Nothing => {
                     self.refill.watched.entry(session).and_modify(|it| _ = it.lacking.insert(from.host));
                     continue;

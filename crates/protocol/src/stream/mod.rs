@@ -419,10 +419,12 @@ impl Outbound {
             } else {
                 self.on_sent_again(now, number);
             }
-            run.push(Bytes::copy_from_slice(payload));
+            run.push(payload);
             run_bytes += bytes;
         }
-        (!run.is_empty()).then_some((first, run))
+        // They share one buffer, so that neither they nor their clones are allocated one by one.
+        let mut joined = (!run.is_empty()).then(|| Bytes::from(run.concat()))?;
+        Some((first, run.iter().map(|item| joined.split_to(item.len())).collect()))
     }
 
     fn on_sent_again(&mut self, now: Time, number: Seq) {

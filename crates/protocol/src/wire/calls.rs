@@ -89,10 +89,21 @@ pub enum CallNews {
     Released {
         may_have_arrived: bool,
         wait: Duration,
+        #[serde(default, with = "crate::wire::since7")]
+        doubt: Doubt,
     },
     /// The process that made the claim is gone.
     #[default]
     Forgotten,
+}
+
+/// Whether a service may still be running an earlier request for a call. The default is that one was lost just now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The time since the last sign of such a request.
+    pub age: Duration,
+    /// The status of the conflict that has been counted as such a sign. More of the same are none.
+    pub status: Option<u16>,
 }
 
 /// An effect that has long had no final answer. Later effects wait behind it.

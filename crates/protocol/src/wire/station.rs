@@ -172,6 +172,8 @@ pub enum Remains {
         is_committed: bool,
     },
     Nothing,
+    /// Only the memory that a station has listed it as [discarded](Poll::discarded). Since version 7.
+    Discarded,
 }
 
 /// From an operator. Every request may be repeated safely.

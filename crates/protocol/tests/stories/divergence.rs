@@ -273,12 +273,35 @@ fn move_to_a_host_that_2_seeds(stage: &mut Stage) {
     stage.run(1000);
 }
 
+/// O2774. No turn shows the damage, and the donor's base is from before it.
 #[test]
-fn nor_does_a_wrong_follower_that_has_seeded_the_source() {
+fn a_wrong_follower_is_found_when_it_seeds_another_and_both_are_mended() {
     let (mut stage, client) = at_rest();
     corrupt_copy(&mut stage, 2);
     move_to_a_host_that_2_seeds(&mut stage);
-    expect_host_1_to_stop_the_session(&mut stage, client, |_| {});
+    assert!([2, 3].iter().all(|&host| stage.noticed(host, |it| matches!(it, Notice::Diverged { .. }))));
+    assert_only_host_0_is_corrupt(&stage);
+    stage.send(client, "after the move");
+    stage.expect_exact_service(client);
+}
+
+#[test]
+fn a_wrong_follower_and_the_host_that_it_has_seeded_do_not_outvote_the_only_right_state() {
+    let (mut stage, client) = at_rest();
+    corrupt_copy(&mut stage, 2);
+    stage.hosts[2].disk.bases.values_mut().for_each(|(app, _)| corrupt(app));
+    stage.move_to(1);
+    (stage.wanted, stage.donors) = (vec![1, 2, 3], vec![(HostId(3), vec![HostId(2)])]);
+    stage.run(5000);
+    assert!(stage.noticed(2, |it| matches!(it, Notice::Diverged { .. })));
+    let acknowledged = stage.processes[client].acknowledged;
+    stage.send(client, "later");
+    stage.run(20_000);
+    let bases = &stage.hosts[1].disk.bases;
+    assert!(!bases.is_empty() && !bases.values().any(|(app, _)| is_corrupt(app)));
+    assert_eq!(stage.processes[client].acknowledged, acknowledged, "a wrong copy serves");
+    assert!(stage.processes[client].refusal().is_some());
+    assert!(matches!(stage.state(), Some(State::Diverged(_))));
 }
 
 #[test]
@@ -315,9 +338,8 @@ fn nothing_is_served_while_the_right_member_replays_a_long_log() {
     assert!(!was_served, "the wrong copy served during the second replay");
 }
 
-/// Known issue T1635: until its second replay ends, this follower looks like the only one that is right.
+/// T1635. This follower has passed a check since host 2 seeded the source, so it cannot be the only one that is right.
 #[test]
-#[should_panic(expected = "one wrong follower got a client refused")]
 fn no_client_is_refused_while_a_wrong_follower_replays_a_long_log() {
     let (mut stage, client) = at_rest();
     move_to_a_host_that_2_seeds(&mut stage);

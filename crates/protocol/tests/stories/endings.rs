@@ -355,8 +355,7 @@ fn a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have
             assert_eq!(stage.processes[guest].reason(), Some(&Reason::Unreachable));
             (0..2).for_each(|station| stage.start_station(station));
             (1..3).for_each(|host| stage.start(host));
-            // The close has left host 0 with nothing.
-            crate::witnesses::give_word_without_a_witness(&mut stage);
+            // T3060. The close has left host 0 with nothing, and its tombstone shows that the others lack none of that.
             stage.run_until("the guest is served", |stage| stage.processes[guest].is_saved());
         }
     }

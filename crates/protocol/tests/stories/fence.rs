@@ -26,6 +26,17 @@ fn a_planned_handover_delays_no_input_by_two_hops() {
     assert!(stage.worst_wait < usual + 2 * HOP, "{} ms against the usual {usual}", stage.worst_wait);
 }
 
+/// A ping makes a station sync without pauses, and the successor's first outputs wait for one of those syncs.
+#[test]
+fn stations_are_pinged_a_hop_before_a_successor_can_reach_them() {
+    let mut stage = Stage::serving();
+    stage.run(500);
+    stage.stations.iter_mut().for_each(|it| it.pinged_at = None);
+    stage.wanted_source = Some(1);
+    stage.run_until("host 1 has taken the fence", |stage| took_fence(stage, 1));
+    assert!(stage.stations.iter().all(|it| it.pinged_at.is_some()));
+}
+
 /// One to the source, one to a follower, and one to the stations. Each may also wait for a tick.
 #[test]
 fn an_input_waits_for_three_round_trips() {

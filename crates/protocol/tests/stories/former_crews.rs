@@ -615,3 +615,22 @@ fn a_close_of_the_crew_that_carried_on_ends_its_client_although_its_term_has_jum
     stage.processes[away].cut_off = false;
     assert_eq!(stage.final_refusal(away).reason, Reason::Ended(Ending::Discarded));
 }
+
+/// Known issue O3200: the founders have all answered each other, and the hosts that know better have had no time to.
+#[test]
+#[should_panic(expected = "said to be recovering")]
+fn a_former_crew_tells_no_client_of_a_recovery_before_other_hosts_could_answer() {
+    let mut story = moved_on();
+    story.stage.intercept(|from, to, _| if from.max(to) < 3 { Fate::Deliver } else { Fate::Lose });
+    (0..2).for_each(|station| story.stage.stations[station].frozen = true);
+    let guest = story.stage.open(7, statite_protocol::Start::Fresh);
+    story.stage.send(guest, "input");
+    story.stage.run(4000);
+    assert_eq!(story.stage.processes[guest].reason(), Some(&Reason::Unreachable));
+    story.bring_back_the_founders(story.old[2].clone());
+    for _ in 0..45 {
+        story.stage.run(10);
+        let reason = story.stage.processes[guest].reason();
+        assert!(reason != Some(&Reason::Recovering), "a running session is said to be recovering");
+    }
+}

@@ -91,6 +91,52 @@ fn behind_a_gateway_a_first_conflict_is_no_answer() {
     assert_eq!(told(&mut stage), "1: 201");
 }
 
+/// Answers every request with a bare 409 from behind a gateway, and does `each_minute`. Returns after how many seconds the
+/// app was told.
+fn seconds_of_conflict(mut each_minute: impl FnMut(&mut Stage, usize)) -> u64 {
+    let (mut stage, _) = calling(&["call keyed", "call keyed"]);
+    let (start, mut minutes) = (stage.now, 0);
+    for place in 0.. {
+        await_requests(&mut stage, place + 1);
+        let seconds = (stage.now - start) / 1000;
+        if stage.requests[place].1.number.0 == 2 {
+            assert_eq!(told(&mut stage), "1: 409");
+            return seconds;
+        }
+        assert!(seconds < 450, "the call has not ended");
+        let answer = HttpAnswer { status: 409, ..HttpAnswer::default() };
+        let conflict =
+            RequestEnd::Answered { answer, has_broken_off: false, retry_after: None, is_direct: false };
+        end(&mut stage, place, conflict);
+        if seconds / 60 > minutes {
+            minutes += 1;
+            each_minute(&mut stage, minutes as usize);
+        }
+    }
+    unreachable!()
+}
+
+/// H3042.
+#[test]
+fn moves_neither_renew_nor_shorten_the_doubt_of_a_conflict() {
+    let seconds = seconds_of_conflict(|stage, minute| {
+        // The host in between makes no request.
+        stage.move_to((2 * minute - 1) % 3);
+        stage.move_to(2 * minute % 3);
+    });
+    assert!((300..=306).contains(&seconds), "{seconds}");
+}
+
+#[test]
+fn a_lost_sender_renews_the_doubt_of_a_conflict() {
+    let seconds = seconds_of_conflict(|stage, minute| {
+        if minute == 1 {
+            stage.kill(0);
+        }
+    });
+    assert!((360..=380).contains(&seconds), "{seconds}");
+}
+
 #[test]
 fn a_wait_that_the_service_asks_for_holds_across_a_handover() {
     let (mut stage, _) = calling(&["call keyed"]);

@@ -75,6 +75,23 @@ fn nor_for_long_on_one_that_nobody_hears() {
     assert_ne!(stage.source(), held_on);
 }
 
+/// T3041.
+#[test]
+fn moves_that_were_futile_for_a_far_client_do_not_hold_a_session_on_a_host_that_another_cannot_hear() {
+    for far_for in [10_000, 36_000, 100_000] {
+        let mut stage = Stage::serving();
+        let near = stage.join(7);
+        stage.ground_links.lag = [[400; 2]; 6];
+        stage.run(far_for);
+        let (held_on, before) = (stage.source(), moves(&stage).len());
+        stage.processes[near].deaf_to = held_on;
+        stage.run(1500);
+        assert!(before > 0 && stage.source() != held_on, "after {far_for} ms and {before} moves");
+        stage.run(10_000);
+        assert_eq!((moves(&stage).len(), &stage.processes[near].refusals[..]), (before + 1, &[][..]));
+    }
+}
+
 #[test]
 fn a_move_that_helped_does_not_delay_the_next() {
     let mut stage = Stage::serving();

@@ -264,3 +264,19 @@ fn a_successor_that_limps_mildly_is_passed_over_for_a_sound_voter() {
     }
     assert_eq!((fences(&stage), stage.source()), (vec![MoveCause::Planned], Some(2)));
 }
+
+/// T3120: as just after a plane has passed its sessions on.
+#[test]
+fn a_source_that_limps_does_not_go_to_a_host_that_sets_within_10_s_and_before_it() {
+    for (left, moves) in [(9_000, false), (13_000, true)] {
+        let mut stage = Stage::serving();
+        (stage.sets_at, stage.set_together) = (Some((1, stage.now + left)), vec![2]);
+        stage.run(300);
+        limp(&mut stage, &[0], Limp::Stutter, 1500);
+        assert_eq!(
+            fences(&stage),
+            Vec::from_iter(moves.then_some(MoveCause::TooSlow)),
+            "with {left} ms left"
+        );
+    }
+}

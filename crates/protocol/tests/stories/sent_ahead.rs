@@ -52,6 +52,18 @@ fn a_live_output_saves_the_notes_round_trip_too() {
 }
 
 #[test]
+fn what_a_station_releases_to_a_displaced_process_still_reaches_the_holder() {
+    let (mut stage, displaced) = watching_at_a_station();
+    let holder = stage.open_watching(1, Start::Afresh, Tracks::ALL);
+    stage.settle(holder);
+    stage.final_refusal(displaced);
+    stream(&mut stage, holder, 200, Stage::going_ahead);
+    stage.run(200);
+    let process = &stage.processes[holder];
+    assert_eq!((process.acknowledged, process.transients.len()), (200, 200));
+}
+
+#[test]
 fn no_frame_is_missed_as_the_source_moves_and_the_link_comes_and_goes() {
     let (mut stage, pid) = watching_at_a_station();
     for (to, is_cut) in [(1, false), (2, true), (0, false), (1, true)] {

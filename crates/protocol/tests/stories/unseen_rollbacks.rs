@@ -1,6 +1,6 @@
 //! The crew's disks and the stations' are put back together, and nobody who knows better answers in time.
 
-use statite_protocol::wire::{Reason, Response, Resume, State};
+use statite_protocol::wire::{Reason, Response, Resume, Role, State};
 use statite_protocol::{ClientId, Position, Removal, Seq, Start};
 
 use crate::stage::{Pid, Stage};
@@ -146,5 +146,49 @@ fn terms_rise_although_every_host_and_station_has_forgotten_a_recovery() {
             stage.run(600);
             stage.quit(new);
         }
+    }
+}
+
+/// R2902. Host 2 holds the recovery up, and never sees the proof.
+#[test]
+fn a_crew_that_a_host_has_stopped_waits_for_an_operator_although_that_hosts_disk_is_lost() {
+    for restarts in [false, true] {
+        let mut stage = Stage::without_clients();
+        let (present, writer) = (stage.join(1), stage.join(2));
+        stage.run(1000);
+        let old = stage.disks();
+        stage.wanted = vec![3, 4, 5];
+        stage.move_to(3);
+        stage.send(writer, "acknowledged");
+        stage.settle(writer);
+        stage.quit(writer);
+        stage.run(3000);
+        stage.quit(present);
+        (3..6).for_each(|host| stage.kill(host));
+        stage.wanted = vec![0, 1, 2];
+        stage.restart_with_disks(old);
+        stage.put_stations_back();
+        stage.await_state(|it| *it == State::Serving);
+
+        stage.kill(2);
+        stage.start(3);
+        let is_sealed =
+            |stage: &mut Stage, host| stage.status(host).is_some_and(|it| it.role == Role::Recovered);
+        stage.run_until("the crew has stopped", |stage| is_sealed(stage, 0) && is_sealed(stage, 1));
+        stage.restart_with(3, <_>::default());
+        for host in (0..2).filter(|_| restarts) {
+            stage.kill(host);
+            stage.start(host);
+        }
+        stage.start(2);
+        stage.run(8000);
+        assert_ne!(stage.state(), Some(State::Serving));
+        assert_eq!(stage.resume(crate::stations::accepting_loss()), Response::Done);
+        stage.await_state(|it| *it == State::Serving);
+
+        // That word has settled it.
+        stage.run(1000);
+        stage.cut_power();
+        stage.await_state(|it| *it == State::Serving);
     }
 }

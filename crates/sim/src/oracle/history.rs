@@ -70,6 +70,8 @@ pub struct History {
     /// It is closing, and no turn can follow.
     pub is_final: bool,
     is_finishing: bool,
+    /// See [`Note::KeepTracks`].
+    pub keeps_tracks: bool,
 }
 
 impl History {
@@ -86,6 +88,7 @@ impl History {
                 Streams { live: LiveHistory::after_restore(), is_expected: true, ..Streams::default() };
         }
         history.calls.doubt_all();
+        history.keeps_tracks = false;
         history.end = if original.is_empty() { Position::GENESIS } else { Position::RESTORED };
         Ok(history)
     }
@@ -300,7 +303,7 @@ impl History {
                 ensure!(!again, NoDivergence, "entry {index} starts the app again");
             }
             Event::Joined { client } => match self.clients.get_mut(client) {
-                Some(streams) => streams.join_again(*client, index)?,
+                Some(streams) => streams.join_again(*client, index, self.keeps_tracks)?,
                 None => _ = self.clients.insert(*client, Streams::default()),
             },
             Event::Presence { client, change } => {

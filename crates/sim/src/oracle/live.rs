@@ -28,6 +28,8 @@ pub struct LiveHistory {
     told: Option<Presence>,
     is_logged_as_away: bool,
     is_afresh_and_untold: bool,
+    /// It was removed before the session began to keep removed clients' tracks.
+    has_lost_its_tracks: bool,
 }
 
 impl LiveHistory {
@@ -60,9 +62,10 @@ impl LiveHistory {
 
 impl Streams {
     /// Only a client that the app knows to be removed joins again, and no number that it may have seen is used again.
-    pub(super) fn join_again(&mut self, client: ClientId, index: Index) -> Checked {
+    pub(super) fn join_again(&mut self, client: ClientId, index: Index, keeps_tracks: bool) -> Checked {
         let is_removed = matches!(self.live.told.take(), Some(Presence::Removed(_)));
         (self.is_removed, self.live.is_logged_as_away) = (false, false);
+        let restarts_tracks = std::mem::take(&mut self.live.has_lost_its_tracks) || !keeps_tracks;
         if std::mem::take(&mut self.is_expected) && !is_removed {
             return Ok(());
         }
@@ -73,7 +76,9 @@ impl Streams {
         ensure!(fits, OneValuePerNumber, "{client:?} was sent output {}, and ends at {ended:?}", self.sent);
         self.outputs.truncate(ended.last);
         self.outputs.push(index, "the number that is skipped".into());
-        self.live.ended.push(std::mem::take(&mut self.live.transients));
+        if restarts_tracks {
+            self.live.ended.push(std::mem::take(&mut self.live.transients));
+        }
         self.live.is_afresh_and_untold = false;
         Ok(())
     }
@@ -87,6 +92,10 @@ impl History {
     }
 
     pub(super) fn note_presence(&mut self, note: &Note) {
+        if *note == Note::KeepTracks {
+            self.keeps_tracks = true;
+            self.clients.values_mut().for_each(|it| it.live.has_lost_its_tracks = it.is_removed);
+        }
         if let Note::Expired(client) | Note::Barred(client) = note
             && let Some(streams) = self.clients.get_mut(client)
         {

@@ -177,6 +177,10 @@ impl Terminal {
         self.station.map_or(End::Terminal(terminal), |(station, _)| End::AtStation { terminal, station })
     }
 
+    pub fn nonce(&self) -> u64 {
+        self.client.nonce()
+    }
+
     pub fn offered(&self) -> Seq {
         self.acknowledged + self.unacknowledged.len() as u64
     }

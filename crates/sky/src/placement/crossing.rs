@@ -78,6 +78,6 @@ impl Planner<'_> {
             crew.slots.iter().all(|slot| slot.host != host) && self.reach_now(host).is_some()
         };
         let hosts = [handover.to.host].into_iter().chain(crossing.voter);
-        hosts.filter(is_missing).map(|host| CrewSlot { host, base_due }).collect()
+        hosts.filter(is_missing).map(|host| CrewSlot::due(host, base_due)).collect()
     }
 }

@@ -2,8 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
-use std::sync::Arc;
+use std::path::PathBuf;
 
 use statite_protocol::{Rank, SessionId, StationRecord};
 
@@ -14,13 +13,11 @@ use crate::error::{StationError, at};
 
 const BLANK_PAGE: [u8; 4096] = [0; 4096];
 
-/// A clone stands for what had been appended when it was made, which another thread can then sync.
-#[derive(Clone)]
 pub(crate) struct RecordFile {
     pub number: u64,
     pub length: u64,
-    path: Arc<Path>,
-    file: Arc<File>,
+    path: PathBuf,
+    file: File,
 }
 
 impl RecordFile {
@@ -48,7 +45,7 @@ impl RecordFile {
         prepare().map_err(at(&spare))?;
         fs::rename(&spare, &path).map_err(at(&path))?;
         directory.sync()?;
-        Ok(Self { number, length: HEADER_BYTES as u64, path: path.into(), file: file.into() })
+        Ok(Self { number, length: HEADER_BYTES as u64, path, file })
     }
 
     /// A later file must have every session's record, and be synced. Deleting this one would stall the disk, and a sync

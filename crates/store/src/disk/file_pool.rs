@@ -43,11 +43,19 @@ const MAX_WAITING: usize = 4096;
 const MOST_PASSES: u32 = 12;
 const LEAST_RANDOM: u64 = 1 << 32;
 
+/// What is known of a pooled file's bytes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Contents {
+    Unknown,
+    /// It was a segment, and every sector but the first has a stamp. So a log can use it without reading it.
+    Stamped,
+}
+
 /// Takes one directory's unwanted files, and supplies it with files to overwrite.
 #[derive(Clone)]
 pub struct FilePool {
     pool: Arc<Pool>,
-    arrivals: Sender<PathBuf>,
+    arrivals: Sender<(PathBuf, Contents)>,
     maintenance: Chore,
 }
 
@@ -69,11 +77,13 @@ struct PassedOver {
     among: usize,
 }
 
-/// A file in the pool. Its age and size are encoded in its name.
+/// A file in the pool. Its age and size are encoded in its name. A zero before the size, which earlier releases ignore, says
+/// that it is stamped.
 struct PooledFile {
     path: PathBuf,
     since: SystemTime,
     bytes: u64,
+    contents: Contents,
 }
 
 impl FilePool {
@@ -84,7 +94,7 @@ impl FilePool {
         disk.create_directory(&directory)?;
         let (arrivals, arrived) = bounded(MAX_WAITING);
         for draft in disk.list(home)?.into_iter().filter(|path| has_random_name(path, Draft::EXTENSION)) {
-            arrivals.try_send(draft).ok();
+            arrivals.try_send((draft, Contents::Unknown)).ok();
         }
         let pool = Arc::new(Pool {
             disk,
@@ -106,9 +116,13 @@ impl FilePool {
 
     /// Removes the file's name at once. Its blocks are reused or freed later.
     pub fn put(&self, path: &Path) -> io::Result<()> {
+        self.put_with(path, Contents::Unknown)
+    }
+
+    pub(crate) fn put_with(&self, path: &Path, contents: Contents) -> io::Result<()> {
         let (disk, draft) = (&self.pool.disk, self.pool.home.join(Draft::fresh_name()));
         match disk.rename(path, &draft) {
-            Ok(()) if self.arrivals.try_send(draft.clone()).is_ok() => {
+            Ok(()) if self.arrivals.try_send((draft.clone(), contents)).is_ok() => {
                 self.maintenance.wake();
                 Ok(())
             }
@@ -120,15 +134,17 @@ impl FilePool {
 
     /// Takes one of the largest files within `sizes`, and gives it a draft's name. Among files of similar size
     /// it takes the newest, which is likeliest to be cached.
-    pub(crate) fn take(&self, sizes: RangeInclusive<u64>) -> Option<(PathBuf, Box<dyn File>)> {
+    pub(crate) fn take(&self, sizes: RangeInclusive<u64>) -> Option<(PathBuf, Box<dyn File>, Contents)> {
         let mut fitting: Vec<_> = self.pool.list().filter(|pooled| sizes.contains(&pooled.bytes)).collect();
         fitting.sort_by_key(|pooled| Reverse((pooled.bytes.checked_ilog2(), pooled.since)));
-        fitting.iter().find_map(|pooled| self.pool.claim(pooled).ok())
+        fitting
+            .iter()
+            .find_map(|pooled| self.pool.claim(pooled).ok().map(|(path, file)| (path, file, pooled.contents)))
     }
 
     /// The same, and notes which file of a similar size was not needed. Segments are taken too often for that to mean anything.
     pub(crate) fn take_for_base(&self, sizes: RangeInclusive<u64>) -> Option<(PathBuf, Box<dyn File>)> {
-        let (path, file) = self.take(sizes)?;
+        let (path, file, _) = self.take(sizes)?;
         let size = file.size().unwrap_or_default().checked_ilog2();
         let alike: Vec<_> = self.pool.list().filter(|pooled| pooled.bytes.checked_ilog2() == size).collect();
         let oldest = alike.iter().min_by_key(|it| (it.since, &it.path)).map(|it| it.path.clone());
@@ -143,9 +159,9 @@ impl FilePool {
 impl Pool {
     /// Adds incoming files to the pool. Deletes the oldest file if it has waited too long, or the pool or the
     /// disk is too full. Returns when to look again.
-    fn maintain(&self, arrived: &Receiver<PathBuf>) -> Instant {
-        for draft in arrived.try_iter() {
-            if let Err(error) = self.admit(&draft).or_else(|_| self.disk.remove(&draft)) {
+    fn maintain(&self, arrived: &Receiver<(PathBuf, Contents)>) -> Instant {
+        for (draft, contents) in arrived.try_iter() {
+            if let Err(error) = self.admit(&draft, contents).or_else(|_| self.disk.remove(&draft)) {
                 tracing::warn!(path = %draft.display(), %error, "cannot delete until the next start");
             }
         }
@@ -171,12 +187,14 @@ impl Pool {
         paths.into_iter().filter_map(PooledFile::parse)
     }
 
-    fn admit(&self, draft: &Path) -> io::Result<()> {
+    fn admit(&self, draft: &Path, contents: Contents) -> io::Result<()> {
         // Otherwise the old name could reappear after power loss, on a file that has since been overwritten.
         self.disk.sync_directory(&self.home)?;
         let bytes = self.disk.open(draft)?.size()?;
         let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        let name = format!("{millis}-{bytes}-{}.{EXTENSION}", rand::random_range(LEAST_RANDOM..=u64::MAX));
+        let mark = if contents == Contents::Stamped { "0" } else { "" };
+        let name =
+            format!("{millis}-{mark}{bytes}-{}.{EXTENSION}", rand::random_range(LEAST_RANDOM..=u64::MAX));
         self.disk.rename(draft, &self.directory.join(name))?;
         self.disk.sync_directory(&self.home)
     }
@@ -219,7 +237,8 @@ impl PooledFile {
         // The last is random, and so long: a date is not such a name.
         let [millis, bytes, LEAST_RANDOM..=u64::MAX] = numbers[..] else { return None };
         let since = SystemTime::UNIX_EPOCH.checked_add(Duration::from_millis(millis))?;
-        Some(Self { path, since, bytes })
+        let contents = if bytes > 0 && stem.contains("-0") { Contents::Stamped } else { Contents::Unknown };
+        Some(Self { path, since, bytes, contents })
     }
 }
 

@@ -34,6 +34,7 @@ struct State {
     holds_writes: bool,
     /// Files whose first sector cannot be read.
     bad_starts: Vec<usize>,
+    read_bytes: usize,
 }
 
 impl State {
@@ -164,6 +165,11 @@ impl MemoryDisk {
         })))
     }
 
+    /// All that has been read from it.
+    pub fn read_bytes(&self) -> usize {
+        self.0.lock().read_bytes
+    }
+
     pub fn used_bytes(&self) -> usize {
         let state = self.0.lock();
         let sizes = state.names.values().map(|&n| state.files[n].synced.len());
@@ -291,12 +297,12 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let state = self.disk.call()?;
+        let mut state = self.disk.call()?;
         if offset < SECTOR as u64 && state.bad_starts.contains(&self.number) {
             return Err(io::Error::other("I/O error"));
         }
         let rest = state.files[self.number].synced.get(offset as usize..);
-        io::Read::read(&mut rest.unwrap_or_default(), buffer)
+        io::Read::read(&mut rest.unwrap_or_default(), buffer).inspect(|read| state.read_bytes += read)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 pub(crate) use aligned::{ALIGNMENT, Aligned};
 pub use file_pool::FilePool;
-pub(crate) use file_pool::is_pooled;
+pub(crate) use file_pool::{Contents, is_pooled};
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 pub(crate) use stream::{Draft, PIECE, WritePacer, with_backoff};

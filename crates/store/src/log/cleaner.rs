@@ -5,7 +5,7 @@
 //! That is done when those records are under 1/256 of the segment, or a sixteenth if none is an entry, or when the log is
 //! two segments over its limit. The limit is twice the live size.
 //! On a disk with plenty of room it is the live size plus what each session's log reaches between trims, and it falls only
-//! after a minute.
+//! after five minutes.
 //! Spares are kept while they fit within that sum. Up to 24 others are kept, for 30 s each, and then recycled. Eight more
 //! blank segments are the reserve for a
 //! full disk, and are kept across restarts. On a full disk `Restart`, `Trim`, `Retire` and `Start` may be written ahead of
@@ -27,7 +27,7 @@ use super::extract::extract;
 use super::queue::{Carry, Payload};
 use super::record::OVERHEAD;
 use super::scrub::Scrubber;
-use super::segment::{self, Segment, SegmentNumber};
+use super::segment::{self, Pace, Segment, SegmentNumber};
 use super::{Shared, damage, reserve, room, spares};
 use crate::disk::{Aligned, wanted_room, with_backoff};
 
@@ -252,9 +252,7 @@ fn carry_all(shared: &Shared, segment: &Segment, frame_bytes: usize) -> io::Resu
     // Entries that have been carried no longer show what a gap meant for them, so that is written down first.
     carry_facts(shared, from)?;
     if !carry_entries(shared, segment, frame_bytes, || Ok(read_whole(shared, segment)))?
-        && !carry_entries(shared, segment, frame_bytes, || {
-            damage::assess(shared, segment, segment::Pace::Full)
-        })?
+        && !carry_entries(shared, segment, frame_bytes, || damage::assess(shared, segment, Pace::Full))?
     {
         let what = format!("{} reads differently each time", segment.path.display());
         return Err(io::Error::new(ErrorKind::InvalidData, what));
@@ -279,7 +277,8 @@ fn carry_facts(shared: &Shared, from: SegmentNumber) -> io::Result<()> {
 /// Returns an empty buffer if the read fails. [`damage::assess`] then finds out what is damaged.
 fn read_whole(shared: &Shared, segment: &Segment) -> Aligned {
     let (file, mut contents) = (shared.disk.open(&segment.path), Aligned::default());
-    let read = file.and_then(|file| segment::read(&*file, 0..segment.end, &mut contents));
+    let pace = if room::is_short(shared, true) { Pace::Full } else { Pace::Unhurried };
+    let read = file.and_then(|file| segment::read_at_pace(&*file, 0..segment.end, &mut contents, pace));
     read.map(|()| contents).unwrap_or_default()
 }
 

@@ -24,8 +24,9 @@ impl Pins {
 /// On a full disk, entries are carried in frames of at most this share of a segment, so that few bytes are wasted at its end.
 pub(super) const CARRIES_PER_SEGMENT: u64 = 16;
 
-/// A host's sessions leave one after another, so entries that were carried to shrink its log would soon be dropped.
-const SHRINK_AFTER: Duration = Duration::from_secs(60);
+/// A host's sessions leave one after another, so entries that were carried to shrink its log would soon be dropped. This is
+/// about as long as a host is in range of a site.
+const SHRINK_AFTER: Duration = Duration::from_secs(300);
 
 /// How large the log may become before entries are carried, on a disk with plenty of room.
 #[derive(Default)]

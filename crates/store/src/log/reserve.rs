@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 
 use super::{Shared, segment};
+use crate::disk::with_backoff;
 
 pub(super) const SEGMENTS: usize = 8;
 /// How many of them ordinary frames must leave for the frames that free space.
@@ -97,5 +98,6 @@ pub(super) fn refill(shared: &Shared) -> io::Result<()> {
 pub(super) fn release(shared: &Shared) -> io::Result<()> {
     let files = std::mem::take(&mut *shared.reserve.files.lock());
     shared.reserve.in_use.store(false, Relaxed);
-    files.iter().try_for_each(|path| shared.disk.remove(path))
+    // A disk may answer nothing else while it is told of freed blocks.
+    files.iter().try_for_each(|path| with_backoff(|| shared.disk.remove(path)))
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::{Shared, reserve, segment, stamps};
-use crate::disk::{Aligned, File, PIECE, with_backoff};
+use crate::disk::{Aligned, Contents, File, PIECE, with_backoff};
 
 /// A trim frees many segments at once, and the log then grows into them again. This many are kept even if the
 /// disk is short of room, or the log is not expected to need them.
@@ -42,10 +42,11 @@ impl Spares {
 /// Makes a new spare, out of a pooled file if there is one.
 pub(super) fn make(shared: &Shared) -> io::Result<()> {
     let (path, size) = (shared.directory.join(segment::fresh_name()), shared.settings.segment_bytes);
-    if let Some((draft, file)) = shared.file_pool.take(size..=size) {
+    if let Some((draft, file, contents)) = shared.file_pool.take(size..=size) {
+        let stamped = if contents == Contents::Stamped { size } else { 0 };
         // It may begin like a segment of some other log, so it is blanked before it is named as one of ours.
         return blank(&*file)
-            .and_then(|()| stamp(&*file, 0..size))
+            .and_then(|()| stamp(&*file, stamped..size))
             .and_then(|()| shared.disk.rename(&draft, &path))
             .inspect_err(|_| drop(shared.disk.remove(&draft)))
             .and_then(|()| shared.disk.sync_directory(&shared.directory))
@@ -88,10 +89,23 @@ pub(super) fn recycle(shared: &Shared, path: &Path, stamped: u64, kept: u64) -> 
     if keep().unwrap_or(false) {
         return Ok(());
     }
-    match with_backoff(|| shared.file_pool.put(path)) {
+    match with_backoff(|| shared.file_pool.put_with(path, contents_of(shared, path, stamped))) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => shared.disk.sync_directory(&shared.directory),
     }
+}
+
+/// Reads only what lies beyond `stamped`, and only if that is little, as it is in a segment that was filled.
+fn contents_of(shared: &Shared, path: &Path, stamped: u64) -> Contents {
+    let (rest, mut bytes) = (stamped..shared.settings.segment_bytes, Aligned::default());
+    let is_stamped = rest.end.saturating_sub(rest.start) <= PIECE as u64
+        && shared.disk.open(path).and_then(|file| has_stamps(&*file, rest, &mut bytes)).unwrap_or(false);
+    if is_stamped { Contents::Stamped } else { Contents::Unknown }
+}
+
+fn has_stamps(file: &dyn File, range: Range<u64>, buffer: &mut Aligned) -> io::Result<bool> {
+    segment::read(file, range.clone(), buffer)?;
+    Ok(range.start + buffer.len() as u64 == range.end && stamps::are_all_present(range.start, buffer))
 }
 
 /// Deletes a segment, so that its blocks are not used again for the log.
@@ -115,8 +129,7 @@ fn stamp(file: &dyn File, range: Range<u64>) -> io::Result<()> {
     for start in ((range.start / sector).max(1) * sector..range.end).step_by(PIECE) {
         let piece = start..range.end.min(start + PIECE as u64);
         with_backoff(|| {
-            segment::read(file, piece.clone(), &mut bytes)?;
-            if start + bytes.len() as u64 == piece.end && stamps::are_all_present(start, &bytes) {
+            if has_stamps(file, piece.clone(), &mut bytes)? {
                 return Ok(());
             }
             has_written = true;
@@ -136,7 +149,7 @@ pub(super) fn expire(shared: &Shared, keep: usize, kept: u64) -> io::Result<()> 
         }
         let (path, _) = spares.remove(0);
         drop(spares);
-        with_backoff(|| shared.file_pool.put(&path))?;
+        with_backoff(|| shared.file_pool.put_with(&path, Contents::Stamped))?;
     }
     Ok(())
 }

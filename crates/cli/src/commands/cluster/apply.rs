@@ -13,7 +13,7 @@ use statite_sky::StationId;
 
 use super::change::{Change, catch_up, connect};
 use super::difference::differences;
-use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE, require_stations, require_witnesses};
+use super::layout_change::{Checked, LayoutChange, MAJORITY_ADVICE, require_witnesses};
 use super::revoke::DIALLING_TIME;
 use crate::cluster_files::warn_of;
 use crate::exit;
@@ -105,7 +105,7 @@ pub fn apply(out: &OperatorArgs, key: Option<&Path>, args: Args) -> Result<ExitC
     }
     // Even without an edit, since it ends the wait for later commands.
     if give_up_silent_hosts && change.operator.check_majority(&change.operator.quorum(), &answering).is_ok() {
-        require_stations(&mut change.operator, &answering)?;
+        require_witnesses(&mut change.operator, &answering, true)?;
     }
     // A recovery would otherwise take their lack of records for a loss.
     if let Some(station) = change.operator.init_new_stations(&added, DIALLING_TIME).first() {

@@ -126,7 +126,7 @@ pub fn require_witnesses(
     hosts: &[ProcessId],
     gives_up_silent_hosts: bool,
 ) -> Result<()> {
-    require_stations(operator, hosts)?;
+    require_stations(operator, hosts, gives_up_silent_hosts)?;
     if gives_up_silent_hosts {
         return Ok(());
     }
@@ -142,13 +142,14 @@ pub fn require_witnesses(
 }
 
 /// One of the majority `hosts` may be on an old disk, and lack a change that it has confirmed.
-pub fn require_stations(operator: &mut Operator, hosts: &[ProcessId]) -> Result<()> {
-    let silent = operator.stations_missing_beside(hosts);
+fn require_stations(operator: &mut Operator, hosts: &[ProcessId], gives_up_silent_hosts: bool) -> Result<()> {
+    let silent = operator.stations_missing_beside(hosts, gives_up_silent_hosts);
     ensure!(
         silent.is_empty() || operator.is_bare_majority(hosts),
         "nothing was changed, because only a bare majority of the hosts that answer are sure of their disks, and these \
          stations may have had a confirmed change that those lack: {}. Start any that is silent, or revoke one that is \
-         gone for good. For one that has been emptied or revoked, one more host must answer",
+         gone for good. For one that has been emptied or revoked, one more host must answer, or \
+         the silent hosts must be given up with `cluster apply --give-up-silent-hosts`",
         list(&silent)
     );
     ensure!(

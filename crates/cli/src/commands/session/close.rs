@@ -120,9 +120,9 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
         true => operator.survey_for(name).map(|survey| (survey, args.wait)),
         false => operator.survey_within(name, args.wait),
     };
-    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(name)?, wait)));
-    let mut session;
-    (session, args.wait) = match found {
+    let found = surveyed.and_then(|(survey, wait)| Ok((survey.find(name)?, survey, wait)));
+    let (mut session, survey);
+    (session, survey, args.wait) = match found {
         Ok(found) => found,
         Err(OperatorError::Name(NameError::Unheld(session))) if args.force => {
             operator.ensure_site_has_stations(session.site).into_diagnostic()?;
@@ -180,7 +180,7 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
     let saved =
         archive.map(|archive| stop_and_save(operator, &mut session, &archive, &mut closer)).transpose()?;
     let unlogged = UnloggedSave::of(session.id(), out.cluster_path);
-    let is_remembered = session.holders.iter().any(|(_, held)| held.has_unlogged_save);
+    let is_remembered = survey.shows_unlogged_save(&session);
     let saving = match &saved {
         Some(saved) => saved.as_ref().map(|saved| Saving::Through(saved.through.index)),
         None if args.discard_unsaved => None,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde_json::{Value, json};
 use statite_admin::{Liveness, Operator, Survey};
-use statite_protocol::{Beyond, Owner, SessionId};
+use statite_protocol::{Beyond, Owner, SessionId, Term};
 
 use super::shortfall::{MAY_REPEAT, describe, risk};
 
@@ -30,7 +30,9 @@ impl LaterOwner {
         sessions.retain(|it| ![own, new_owner].contains(it));
         let find = |id: SessionId| {
             let done = match operator.liveness(survey, id) {
-                Liveness::Stopped(progress) => progress.map(|it| it.in_all()),
+                Liveness::Stopped(reached) => {
+                    reached.filter(|it| !it.1.has_loss_after(Term(0))).map(|it| it.0.in_all())
+                }
                 Liveness::Alive(_) | Liveness::Unknown => None,
             };
             (!done.as_ref().is_some_and(Beyond::is_nothing)).then_some(Self { id, done })

@@ -316,8 +316,8 @@ fn since_the_save(operator: &mut Operator, survey: &Survey, session: &SessionSur
     let &original =
         session.status().restored_from.last().filter(|_| session.state() == Some(&State::Restoring))?;
     let in_all = match operator.liveness(survey, original) {
-        Liveness::Stopped(Some(progress)) => {
-            format!(", which has {}", shortfall::describe(&progress.in_all(), " in all"))
+        Liveness::Stopped(Some(reached)) if !reached.1.has_loss_after(statite_protocol::Term(0)) => {
+            format!(", which has {}", shortfall::describe(&reached.0.in_all(), " in all"))
         }
         _ => String::new(),
     };

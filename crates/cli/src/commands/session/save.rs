@@ -133,6 +133,9 @@ fn save(
          delete inputs that the save lacks. Start or revoke those stations; or give --unrecorded",
         list(records.silent())
     );
+    if !records.silent().is_empty() {
+        operator.have_save_witnessed(&session);
+    }
     let Saved { host, base, through, confirmed, is_last, short_of, .. } =
         archive.save(operator, &session).into_diagnostic()?;
     let id = session.id().to_string();

@@ -25,14 +25,15 @@ impl Shortfall {
         copy: SessionId,
     ) -> Self {
         let reached = match operator.liveness(survey, lineage[lineage.len() - 1]) {
-            Liveness::Stopped(progress) => progress,
+            // What was lost would hide as much that came later, and is missing itself.
+            Liveness::Stopped(reached) => reached.filter(|it| !it.1.has_loss_after(state.saved.reformed)),
             Liveness::Alive(_) | Liveness::Unknown => None,
         };
         // What the save has and the original never committed would hide as much that the original did commit.
         let is_committed = state.saved.confirmed || state.saved.committed >= state.saved.through.index;
         let saved = Progress::of(&state.ledger);
         Self {
-            missing: reached.filter(|_| is_committed).map(|reached| reached.beyond(&saved)),
+            missing: reached.filter(|_| is_committed).map(|reached| reached.0.beyond(&saved)),
             later_owners: LaterOwner::all(operator, survey, lineage, state.ledger.ownership.recorded, copy),
         }
     }

@@ -1,12 +1,14 @@
 //! What a member stores beside its log, and when that is written again.
 
+use std::collections::BTreeSet;
+
 use super::Consensus;
 use crate::context::Context;
 use crate::member::bounds::LogBounds;
 use crate::member::former_logs::FormerLogs;
 use crate::member::metadata::{ReplicaMetadata, Versions};
 use crate::wire::{self, Tombstone};
-use crate::{BundleHash, Ticket, Write};
+use crate::{BundleHash, Crew, HostId, Ticket, Write};
 
 impl Consensus {
     pub fn former_logs(&self) -> &FormerLogs {
@@ -28,8 +30,8 @@ impl Consensus {
     }
 
     pub fn metadata(&self) -> ReplicaMetadata {
-        let (newest_crew, committed_crew) = (self.log().newest_crew().clone(), self.crew().since);
-        let bounds = self.keeper.bounds;
+        let newest_crew = Crew { hosts_ahead: self.hosts_ahead(), ..self.log().newest_crew().clone() };
+        let (committed_crew, bounds) = (self.crew().since, self.keeper.bounds);
         ReplicaMetadata {
             spec: self.spec.clone(),
             member: self.me,
@@ -89,6 +91,16 @@ impl Consensus {
 
     pub fn record_divergences(&mut self, ctx: &mut Context) {
         self.in_metadata = None;
+        self.write_metadata(ctx);
+    }
+
+    /// See [`Crew::hosts_ahead`].
+    pub fn hosts_ahead(&self) -> BTreeSet<HostId> {
+        self.log().newest_crew().hosts_ahead.iter().copied().chain(self.host_ahead).collect()
+    }
+
+    pub fn record_host_ahead(&mut self, ctx: &mut Context, host: HostId) {
+        (self.host_ahead, self.in_metadata) = (Some(host), None);
         self.write_metadata(ctx);
     }
 

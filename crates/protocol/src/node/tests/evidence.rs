@@ -108,9 +108,9 @@ fn a_member_remembers_which_host_has_contradicted_its_crew() {
     let remembered = [5, 6].map(|index| {
         let evidence = Box::new(evidence(&crew(at(1, 2), &[5, 6, 7]), at(1, index)));
         alone.hear(1, PeerBody::Contradiction { by: HostId(7), evidence });
-        alone.node.contradicted_by(spec().id())
+        Vec::from_iter(alone.node.contradicted_by(spec().id()))
     });
-    assert_eq!(remembered, [None, Some(HostId(7))]);
+    assert_eq!(remembered, [vec![], vec![HostId(7)]]);
 }
 
 /// A crew that counts as running cannot be overruled, and others give their logs up to it.
@@ -157,6 +157,7 @@ fn a_recovered_log_gives_way_to_a_forced_close_only_by_a_crew_from_beyond_its_en
             site: None,
             is_settled: true,
             is_proven: true,
+            deleted_log: None,
         };
         alone.node.superseded_by(&Evidence { ended: Some(ended), ..later }, spec().id()).is_some()
     };

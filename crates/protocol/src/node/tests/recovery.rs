@@ -144,6 +144,7 @@ fn retired(crew: Crew, ending: Option<CloseRecord>) -> Holding {
         site: None,
         is_settled: true,
         is_proven: true,
+        deleted_log: None,
     })
 }
 

@@ -28,6 +28,7 @@ fn release(member: MemberId, ending: Option<CloseRecord>) -> PeerBody {
             site: None,
             is_settled: true,
             is_proven: true,
+            deleted_log: None,
         }),
     }
 }

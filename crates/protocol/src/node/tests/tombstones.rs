@@ -19,6 +19,7 @@ fn a_closed_sessions_tombstone_keeps_the_newest_crew_that_its_host_has_seen() {
         site: None,
         is_settled: true,
         is_proven: true,
+        deleted_log: None,
     };
     alone.hear(1, PeerBody::Release { member, tombstone: Box::new(tombstone), is_in_doubt: false });
     alone.sync();
@@ -40,6 +41,7 @@ fn tombstone(since: u64, ending: Option<CloseRecord>) -> Tombstone {
         site: None,
         is_settled: true,
         is_proven: true,
+        deleted_log: None,
     }
 }
 

@@ -41,9 +41,14 @@ impl BackOff {
         let at = trouble as usize;
         if is_present {
             self.troubled_at[at] = now;
-        } else if now.since(self.troubled_at[at]) >= self.doubled(trouble, FIRST_CALM) {
+        } else if now.since(self.troubled_at[at]) >= self.calm(trouble) {
             self.moves.0[at] = 0;
         }
+    }
+
+    /// Trouble that comes after so long without it is new, and no earlier move counts against it.
+    pub fn calm(&self, trouble: Trouble) -> Duration {
+        self.doubled(trouble, FIRST_CALM)
     }
 
     /// The trouble was there before this source could serve, so its arrival has been a futile move.

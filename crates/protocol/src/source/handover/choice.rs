@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use super::back_off::Trouble;
 use super::reasons::{Reason, URGENT_WINDOW};
 use super::{Handover, Phase};
 use crate::context::Context;
@@ -128,7 +129,10 @@ impl Handover {
     pub(super) fn may_act_on(&self, ctx: &Context, reason: Reason) -> bool {
         let has_waited = reason.trouble().is_none_or(|it| self.back_off.allows_move(ctx.now, it));
         let has_turn = reason != Reason::StarvedJobs || ctx.now >= ctx.host.makes_room_until;
-        reason.must_leave() || (has_waited && has_turn)
+        // Moves that were futile for one client say nothing of another, which was served well meanwhile.
+        let is_new =
+            reason == Reason::Late && self.complaints.any_new(ctx.now, self.back_off.calm(Trouble::Unheard));
+        reason.must_leave() || is_new || (has_waited && has_turn)
     }
 
     /// The successor for the fence that the sky advises, if that is due and possible.

@@ -22,8 +22,18 @@ pub(super) struct Complaints {
     able_since: Option<Time>,
     /// When the oldest complaint that stands was first reported.
     oldest: Option<Time>,
-    /// For each client that may be complaining, how far it has got, and since when.
-    clients: BTreeMap<ClientId, (Progress, Time)>,
+    /// Those of the clients that may be complaining.
+    clients: BTreeMap<ClientId, Complaint>,
+    /// How long each client had gone without a complaint, when it last showed that this source was serving it.
+    calm: BTreeMap<ClientId, Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Complaint {
+    began: Time,
+    /// How far the client has got, and since when.
+    progress: Progress,
+    stuck_since: Time,
 }
 
 impl Complaints {
@@ -34,16 +44,24 @@ impl Complaints {
         self.able_since = serving_since.map(|since| since.max(self.able_since.unwrap_or(now)));
         self.oldest = tracker.iter().filter_map(|(_, it)| it.current(now).and(it.unserved_since)).min();
 
-        let reports = tracker.iter().filter_map(|(_, it)| it.current(now)).filter(|it| it.unserved);
-        let complaining = reports.flat_map(|it| &it.clients).filter_map(|&client| {
-            let progress = match member.local_clients().get(&client) {
-                // A follower whose own link is late hears complaints long after they were withdrawn.
-                Some(it) if it.complaint.is_none() => return None,
-                heard => heard.map(|it| (it.hello.term, it.hello.acknowledged, it.hello.outputs)),
-            };
-            let unchanged = self.clients.get(&client).copied().filter(|it| it.0 == progress);
-            Some((client, unchanged.unwrap_or((progress, now))))
-        });
+        let reports = || tracker.iter().filter_map(|(_, it)| it.current(now));
+        self.calm.retain(|client, _| reports().any(|it| it.hears(client)));
+        let served = member.local_clients().iter();
+        let served = served.filter(|(_, it)| it.complaint.is_none() && it.hello.term == source.term);
+        self.calm.extend(served.map(|(&client, it)| (client, it.at.since(it.calm_since))));
+
+        let complaining =
+            reports().filter(|it| it.unserved).flat_map(|it| &it.clients).filter_map(|&client| {
+                let progress = match member.local_clients().get(&client) {
+                    // A follower whose own link is late hears complaints long after they were withdrawn.
+                    Some(it) if it.complaint.is_none() => return None,
+                    heard => heard.map(|it| (it.hello.term, it.hello.acknowledged, it.hello.outputs)),
+                };
+                let earlier = self.clients.get(&client);
+                let stuck_since =
+                    earlier.filter(|it| it.progress == progress).map_or(now, |it| it.stuck_since);
+                Some((client, Complaint { began: earlier.map_or(now, |it| it.began), progress, stuck_since }))
+            });
         self.clients = complaining.collect();
     }
 
@@ -61,9 +79,19 @@ impl Complaints {
         follower.unserved_since.is_some_and(|since| self.age(now, since) > HAND_OVER_AFTER_COMPLAINT)
     }
 
-    /// The longest that a client which complains has got no further.
-    pub fn stuck_for(&self, now: Time) -> Duration {
-        self.clients.values().map(|&(_, since)| self.age(now, since)).max().unwrap_or_default()
+    /// The longest that a client has got no further, among those that complain after so long a `calm`.
+    pub fn stuck_for(&self, now: Time, calm: Duration) -> Duration {
+        self.after(calm).map(|it| self.age(now, it.stuck_since)).max().unwrap_or_default()
+    }
+
+    /// Whether one that came after so long a `calm` has lasted long enough.
+    pub fn any_new(&self, now: Time, calm: Duration) -> bool {
+        self.after(calm).any(|it| self.age(now, it.began) > HAND_OVER_AFTER_COMPLAINT)
+    }
+
+    fn after(&self, calm: Duration) -> impl Iterator<Item = &Complaint> {
+        let was_calm = move |client| self.calm.get(client).copied().unwrap_or_default() >= calm;
+        self.clients.iter().filter(move |(client, _)| was_calm(*client)).map(|(_, it)| it)
     }
 
     fn age(&self, now: Time, since: Time) -> Duration {

@@ -143,8 +143,10 @@ impl Handover {
         // Nor does lateness explain the complaint of a process whose token is being served in another.
         let is_drowned =
             member.local_clients().values().any(|it| it.complaint.is_some() && !it.hello.unserved);
-        let is_unserved =
-            is_drowned || self.complaints.stuck_for(now) > explained.max(HAND_OVER_AFTER_COMPLAINT);
+        let is_unserved = is_drowned
+            || self.complaints.stuck_for(now, Duration::ZERO) > explained.max(HAND_OVER_AFTER_COMPLAINT)
+            || self.complaints.stuck_for(now, self.back_off.calm(Trouble::Unheard))
+                > HAND_OVER_AFTER_COMPLAINT;
         let is_backed_up = ctx.host.sync_times.is_behind(now) && member.consensus.is_backed_up(ctx);
         let reasons = [
             is_backed_up.then_some(Reason::BackedUp),

@@ -119,7 +119,7 @@ impl Pipeline {
             };
             self.calls.poll(
                 ctx,
-                Calling { term, bundle, committed: ledger, is_noted },
+                Calling { term, version: consensus.crew().version, bundle, committed: ledger, is_noted },
                 &mut self.life_cycle.notes,
             );
         }

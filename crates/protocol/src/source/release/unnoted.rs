@@ -208,6 +208,7 @@ impl Source {
         me: MemberId,
         to: MemberId,
     ) {
+        self.stations.announce_fence(ctx);
         let late = self.stations.late();
         if !late.is_empty() {
             ctx.tell(me, to, MemberMessage::LateStations(late));

@@ -22,6 +22,14 @@ impl Stations {
         self.is_noted(rank)
     }
 
+    /// The successor's first outputs wait for a sync. A ping is a hop ahead of them, and ends a station's pauses between syncs.
+    pub fn announce_fence(&self, ctx: &mut Context) {
+        for link in self.links.values() {
+            let message = ToStation { session: ctx.session, request: HostRequest::Ping };
+            ctx.act(Action::SendToStation { to: link.id, message });
+        }
+    }
+
     /// Call it when a commit is due to be sent. Returns whether its note can wait for the next tick.
     pub(super) fn send_marks_instead(&mut self, ctx: &mut Context) -> bool {
         let can_wait = self.marking.needs_answers <= self.ranks.sent.max(self.ranks.noted)

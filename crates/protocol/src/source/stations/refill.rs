@@ -21,9 +21,13 @@ impl Stations {
     /// Whether only an operator can tell that the session has not been closed by force or taken over.
     pub fn need_an_operator(&self) -> bool {
         self.committed.is_some()
-            && !self.links.is_empty()
-            && self.links.values().all(|it| it.is_in_doubt && !it.refuses_refills)
-            && self.has_lost_a_record()
+            && self.links.values().all(|it| !it.refuses_refills)
+            && self.may_have_forgotten_an_end()
+    }
+
+    /// Whether the only record of a forced close or a takeover may be one that is lost, since all the rest may be old.
+    pub fn may_have_forgotten_an_end(&self) -> bool {
+        !self.links.is_empty() && self.links.values().all(|it| it.is_in_doubt) && self.has_lost_a_record()
     }
 
     /// Takes that operator's word, which lasts until the stations restart.

@@ -23,6 +23,8 @@ pub struct Process {
     pub hoards: bool,
     /// It stays connected, and every datagram with an output for it is lost.
     pub starves: bool,
+    /// Nothing from this host reaches it.
+    pub deaf_to: Option<usize>,
     pub uplink: Radio,
     pub downlink: Radio,
     /// These two include what it resumed from.
@@ -67,7 +69,7 @@ impl Process {
     fn receive(&mut self, millisecond: u64, now: Time) {
         while let Some(Packet::To(_, from, message)) = self.downlink.receive(millisecond) {
             let is_lost = self.starves && matches!(&message, HostMessage::Emit(it) if !it.outputs.is_empty());
-            if !self.cut_off && !is_lost {
+            if !self.cut_off && !is_lost && self.deaf_to != Some(from) {
                 self.client.handle(now, HostId(from as u32), message);
             }
         }
@@ -135,6 +137,7 @@ impl Stage {
             station: None,
             hoards,
             starves,
+            deaf_to: None,
             uplink: Radio::default(),
             downlink: Radio::default(),
             inputs,
@@ -291,11 +294,21 @@ impl Stage {
         }
     }
 
-    pub(super) fn on_release(&mut self, Release { client: pid, from, message, word, .. }: Release) {
+    pub(super) fn on_release(
+        &mut self,
+        Release { client: pid, from, message, addressee, word, .. }: Release,
+    ) {
         let (client, from) = (self.processes[pid].id, from.0 as usize);
         self.released += 1;
-        self.deliver(from, client, &message);
-        self.in_flight.push_back((self.now + HOP, Packet::From(client, from, ClientMessage::Released(word))));
+        if self.running.contains(&pid) {
+            let now = self.time();
+            self.processes[pid].downlink.send(self.now, Packet::To(client, from, message));
+            self.processes[pid].receive(self.now, now);
+        }
+        if addressee == self.processes[pid].client.nonce() {
+            self.in_flight
+                .push_back((self.now + HOP, Packet::From(client, from, ClientMessage::Released(word))));
+        }
     }
 
     pub(super) fn step_processes(&mut self) {

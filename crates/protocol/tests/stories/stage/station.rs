@@ -16,13 +16,14 @@ pub struct Ground {
     pub frozen: bool,
     /// The hosts that it has no connection to, beside those that are out of range.
     pub cut_off_from: Vec<usize>,
+    pub pinged_at: Option<u64>,
     inbox: VecDeque<StationInput<usize>>,
 }
 
 impl Default for Ground {
     fn default() -> Self {
-        let (frozen, cut_off_from, inbox) = Default::default();
-        Self { process: SimulatedStation::new(Duration::ZERO), frozen, cut_off_from, inbox }
+        let (frozen, cut_off_from, pinged_at, inbox) = Default::default();
+        Self { process: SimulatedStation::new(Duration::ZERO), frozen, cut_off_from, pinged_at, inbox }
     }
 }
 
@@ -163,6 +164,9 @@ impl Stage {
 
     pub(super) fn arrive_at_station(&mut self, from: usize, station: usize, message: ToStation) {
         if self.reaches(from, station) {
+            if matches!(message.request, statite_protocol::wire::HostRequest::Ping) {
+                self.stations[station].pinged_at = Some(self.now);
+            }
             self.stations[station].inbox.push_back(StationInput::Host { from, message });
         }
     }

@@ -2,7 +2,7 @@
 
 use statite_admin::{Operator, SessionSurvey};
 use statite_protocol::wire::{Trace, Wanted};
-use statite_protocol::{Lasting, Progress, ProtocolVersion, Seq};
+use statite_protocol::{Lasting, Progress, Seq};
 
 use crate::commands::session::condition::numbers;
 
@@ -36,21 +36,6 @@ pub fn known_to_stations(operator: &mut Operator, session: &SessionSurvey) -> Kn
             "Its stations have a rejection of effect {last_rejected}, which its log lacks. Its unanswered effects up to that \
              one would be called again, and the service could apply them after later ones."
         ));
-    }
-    // Its disks are from before it was raised, and version 6 has no note for what the stations know.
-    if session.status().crew.version < ProtocolVersion::SEVEN {
-        if last_call > Seq(0) {
-            risks.push(format!(
-                "Named services may have had its calls up to number {last_call}, and may be sent those again."
-            ));
-        }
-        if !barred.is_empty() {
-            risks.push(format!(
-                "It may forget that it has revoked {}. Revoke those again, and any others.",
-                numbers(&Vec::from_iter(barred))
-            ));
-        }
-        return Known { risks, has_doubtful_effects };
     }
     if last_call > Seq(0) {
         risks.push(format!(
