@@ -3,7 +3,7 @@ for the mended version's, which would fit."""
 
 import os
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need
+from harness import Cluster, apps, case, demand, need
 
 ASSET_MIB, HOST_MIB = 40, 70
 # The hosts look for unused bundles four times within this.
@@ -32,7 +32,6 @@ def upgrade(*, fails_first, bundles_are_kept_for=USUAL):
 
 
 @case("T2941", seconds=45)
-@expected_to_fail("the upgrade to the mended version never ran")
 def and_blocks_the_next():
     upgrade(fails_first=True)
 

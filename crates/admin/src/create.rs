@@ -268,7 +268,10 @@ impl Operator {
         for (host, uploaded) in hosts.into_iter().zip(self.upload(&hosts, &new.bundle)) {
             uploaded.map_err(|error| (host, error))?;
         }
-        let mut replies = self.call_each(&hosts, &Call::Node(Request::Reserve(new.needs))).into_iter();
+        // Each host adds the app's large assets, unless it has them in memory for another session.
+        let mut needs = new.needs;
+        needs.workload.app.copy_from_slice(&blake3::hash(&new.bundle).as_bytes()[..8]);
+        let mut replies = self.call_each(&hosts, &Call::Node(Request::Reserve(needs))).into_iter();
         let [first, second, third] =
             hosts.map(|host| match replies.next().expect("one answer for each host") {
                 Ok(Reply::Node(Response::Reserved(member))) if member.host() == host => Ok(member),

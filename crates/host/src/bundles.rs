@@ -11,13 +11,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use statite_membrane::{Bundle, Program};
-use statite_protocol::{BundleHash, HostId, Input, SessionId};
+use statite_membrane::Bundle;
+use statite_protocol::{BundleHash, Growth, HostId, Input, SessionId};
 use statite_sys::Worker;
 
 pub(crate) use self::ahead::Hint;
 use self::ahead::Lookahead;
-pub(crate) use self::find::{load, parts_to_store, read, read_file, read_whole};
+pub(crate) use self::find::{LoadError, load, parts_to_store, read, read_file, read_whole, report_assets};
 pub(crate) use self::preparer::Preparer;
 use self::scrubber::{Scrubber, Stored};
 use crate::dependencies::Dependencies;
@@ -53,10 +53,22 @@ impl BundleManager {
     pub fn prepare(&mut self, session: SessionId, bundle: BundleHash, peers: Vec<HostId>) {
         let dependencies = self.dependencies.clone();
         self.worker.run(move || {
-            let outcome = load(&dependencies, bundle, peers.into_iter())
+            let outcome = load(&dependencies, bundle, peers.into_iter(), Growth::New)
+                .map_err(|error| error.to_string())
                 .map(|program| _ = dependencies.prepared.lock().insert(session, program));
             dependencies.mailbox.input(Input::BundlePrepared { session, bundle, outcome });
         });
+    }
+
+    /// A follower never runs an upgrade that fails or is given up, and would keep its assets from every other use.
+    pub fn drop_unwanted(&mut self, wanted: impl Fn(SessionId) -> Option<BundleHash>) {
+        let prepared = &self.dependencies.prepared;
+        let unwanted = Vec::from_iter(
+            prepared.lock().extract_if(.., |&session, it| wanted(session) != Some(it.bundle().hash())),
+        );
+        if !unwanted.is_empty() {
+            self.worker.run(move || drop(unwanted));
+        }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -78,10 +90,6 @@ impl BundleManager {
             return;
         }
         let (dependencies, in_use, kept_for) = (self.dependencies.clone(), in_use(), self.kept_for);
-        let is_unused =
-            |_: &SessionId, program: &mut Arc<Program>| !in_use.contains(&program.bundle().hash());
-        let unused = Vec::from_iter(self.dependencies.prepared.lock().extract_if(.., is_unused));
-        self.worker.run(move || drop(unused));
         self.worker.run(move || {
             let swept = sweep(&dependencies, now, in_use, kept_for);
             swept.unwrap_or_else(|error| tracing::warn!(%error, "cannot delete unused bundles"))
@@ -111,6 +119,7 @@ fn sweep(
     }
     for hash in host.bundles.sweep(now, &in_use, kept_for)? {
         host.verdicts.forget(hash);
+        host.mailbox.input(Input::Assets { bundle: hash, packs: Vec::new() });
         host.slow_bundles.lock().remove(&hash);
         tracing::info!(bundle = %blake3::Hash::from(hash), "deleted a bundle that nothing uses");
     }

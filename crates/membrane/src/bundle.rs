@@ -155,9 +155,9 @@ impl Bundle {
         self.0.loaded.get().is_some()
     }
 
-    /// How much more memory this process would take if it loaded the assets.
-    pub fn asset_bytes_to_load(&self) -> u64 {
-        self.0.packs.iter().filter(|pack| !pack.is_in_memory()).map(|pack| pack.len() as u64).sum()
+    /// What its large assets take in memory.
+    pub fn packs(&self) -> Vec<statite_protocol::AssetPack> {
+        self.0.packs.iter().map(Pack::describe).collect()
     }
 
     /// Reads those of its large assets that no other bundle in this process has loaded.

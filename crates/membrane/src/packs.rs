@@ -9,6 +9,7 @@ use std::thread;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use statite_protocol::AssetPack;
 
 use crate::region::{Region, WASM_PAGE};
 use crate::{Assets, Bundle};
@@ -33,17 +34,16 @@ pub(crate) struct Pack {
 
 /// A pack that is in this process's memory, or is being read into it.
 struct Shared {
-    parts: Vec<PartHash>,
-    len: usize,
+    pack: AssetPack,
     /// Locked while it is read, so that sessions arriving together read it once.
     bytes: Mutex<Option<Bytes>>,
 }
 
 static SHARED: Mutex<Vec<Weak<Shared>>> = Mutex::new(Vec::new());
 
-/// The memory that all the packs which this process has read take.
-pub fn packed_bytes_in_memory() -> u64 {
-    all_shared(&mut SHARED.lock()).iter().map(|shared| shared.len as u64).sum()
+/// The packs that this process has read, or is reading.
+pub fn packs_in_memory() -> Vec<AssetPack> {
+    all_shared(&mut SHARED.lock()).iter().map(|shared| shared.pack).collect()
 }
 
 fn all_shared(known: &mut Vec<Weak<Shared>>) -> Vec<Arc<Shared>> {
@@ -83,20 +83,16 @@ impl Pack {
         self.parts.iter().map(move |&hash| (hash, bytes.split_to(bytes.len().min(PART_BYTES))))
     }
 
-    pub fn is_in_memory(&self) -> bool {
-        self.find_among(&mut SHARED.lock()).is_some()
-    }
-
-    fn find_among(&self, known: &mut Vec<Weak<Shared>>) -> Option<Arc<Shared>> {
-        all_shared(known).into_iter().find(|shared| shared.parts == self.parts && shared.len == self.len())
+    pub fn describe(&self) -> AssetPack {
+        AssetPack { id: blake3::hash(self.parts.as_flattened()).into(), bytes: self.len() as u64 }
     }
 
     /// Its bytes. They are read only if this process does not have them.
     pub fn load(&self, read: &ReadPart) -> Result<Bytes, String> {
         let shared = {
-            let known = &mut SHARED.lock();
-            self.find_among(known).unwrap_or_else(|| {
-                let new = Arc::new(Shared { parts: self.parts.clone(), len: self.len(), bytes: None.into() });
+            let (pack, known) = (self.describe(), &mut SHARED.lock());
+            all_shared(known).into_iter().find(|shared| shared.pack == pack).unwrap_or_else(|| {
+                let new = Arc::new(Shared { pack, bytes: None.into() });
                 known.push(Arc::downgrade(&new));
                 new
             })

@@ -83,7 +83,9 @@ fn large_assets_come_back_from_their_parts_and_are_read_once() {
     second.load_assets(&|_| Err("it was read again".into())).unwrap();
     assert!(*first.assets() == assets && *second.assets() == assets);
     drop((first, second));
-    assert_eq!(decoded().asset_bytes_to_load(), (16 << 20) + 78, "nothing keeps them in memory");
+    let (packs, loaded) = (decoded().packs(), statite_membrane::packs_in_memory());
+    let unloaded: u64 = packs.iter().filter(|pack| !loaded.contains(pack)).map(|pack| pack.bytes).sum();
+    assert_eq!(unloaded, (16 << 20) + 78, "nothing keeps them in memory");
 }
 
 #[test]

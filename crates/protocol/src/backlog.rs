@@ -2,7 +2,8 @@
 //! answered.
 //!
 //! Every output passes through two of these on each host that replays it. The items lie end to end
-//! in one buffer, so that costs a short copy and no allocation.
+//! in a buffer, so that costs a short copy and no allocation. A full buffer becomes a block, which is never moved or
+//! copied again, so a long stream takes little more memory than its items.
 
 use std::collections::VecDeque;
 
@@ -13,8 +14,7 @@ use crate::{Digest, Seq};
 
 /// Charged for each item beside its bytes, so that empty items are bounded too.
 pub(crate) const ITEM_OVERHEAD: usize = 32;
-/// A buffer is shrunk when it has this much more spare capacity than it needs.
-const SLACK: usize = 256 << 10;
+const BLOCK_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Portable", into = "Portable")]
@@ -24,8 +24,12 @@ pub struct Backlog {
     digest: Digest,
     /// Items up to this one came from another session's stream, so the receiver does not count them here.
     inherited: Seq,
+    /// Each has whole items, and comes with its offset in the stream.
+    blocks: VecDeque<(usize, Bytes)>,
+    /// The items after those, and their offset.
     buffer: Vec<u8>,
-    /// Where in `buffer` the first item starts, and where each ends.
+    buffer_at: usize,
+    /// Where in the stream the first item starts, and where each ends.
     start: usize,
     ends: VecDeque<usize>,
 }
@@ -51,7 +55,19 @@ impl Backlog {
     pub fn get(&self, number: Seq) -> Option<&[u8]> {
         let place = usize::try_from(number.0.checked_sub(self.settled.next().0)?).ok()?;
         let end = *self.ends.get(place)?;
-        Some(&self.buffer[place.checked_sub(1).map_or(self.start, |before| self.ends[before])..end])
+        let start = self.start_of(place);
+        let (at, bytes) =
+            self.block_with(start).map_or((self.buffer_at, &self.buffer[..]), |(at, it)| (*at, it));
+        Some(&bytes[start - at..end - at])
+    }
+
+    fn start_of(&self, place: usize) -> usize {
+        place.checked_sub(1).map_or(self.start, |before| self.ends[before])
+    }
+
+    fn block_with(&self, offset: usize) -> Option<&(usize, Bytes)> {
+        (offset < self.buffer_at)
+            .then(|| &self.blocks[self.blocks.partition_point(|(at, _)| *at <= offset) - 1])
     }
 
     fn items(&self) -> impl Iterator<Item = &[u8]> {
@@ -65,8 +81,8 @@ impl Backlog {
     /// The bytes charged for the items after `number`.
     pub(crate) fn weight_after(&self, number: Seq) -> usize {
         let earlier = (number.beyond(self.settled) as usize).min(self.ends.len());
-        let start = earlier.checked_sub(1).map_or(self.start, |last| self.ends[last]);
-        self.buffer.len() - start + ITEM_OVERHEAD * (self.ends.len() - earlier)
+        self.buffer_at + self.buffer.len() - self.start_of(earlier)
+            + ITEM_OVERHEAD * (self.ends.len() - earlier)
     }
 
     /// Whether this stream could have shown a receiver `count` items that hash to `digest`.
@@ -92,8 +108,13 @@ impl Backlog {
     }
 
     pub(crate) fn push(&mut self, item: &[u8]) {
+        if self.buffer.len() + item.len() > BLOCK_BYTES && !self.buffer.is_empty() {
+            self.blocks.push_back((self.buffer_at, Bytes::copy_from_slice(&self.buffer)));
+            self.buffer_at += self.buffer.len();
+            self.buffer.clear();
+        }
         self.buffer.extend_from_slice(item);
-        self.ends.push_back(self.buffer.len());
+        self.ends.push_back(self.buffer_at + self.buffer.len());
     }
 
     pub(crate) fn settle(&mut self, through: Seq) {
@@ -108,12 +129,12 @@ impl Backlog {
             self.settled = self.settled.next();
             self.start = end;
         }
+        while self.blocks.pop_front_if(|(at, block)| *at + block.len() <= self.start).is_some() {}
         // Moving the rest down only when it is the smaller part keeps the cost constant per byte.
-        if self.start > self.buffer.len() / 2 {
-            self.buffer.drain(..self.start);
-            self.buffer.shrink_to(2 * self.buffer.len() + SLACK);
+        if self.start > self.buffer_at + self.buffer.len() / 2 {
+            self.buffer.drain(..self.start - self.buffer_at);
             self.ends.iter_mut().for_each(|end| *end -= self.start);
-            self.start = 0;
+            (self.start, self.buffer_at) = (0, 0);
         }
     }
 }
@@ -135,7 +156,11 @@ impl From<Portable> for Backlog {
 
 impl From<Backlog> for Portable {
     fn from(backlog: Backlog) -> Self {
-        let items = backlog.items().map(Bytes::copy_from_slice).collect();
+        let shared = |(place, item)| match backlog.block_with(backlog.start_of(place)) {
+            Some((_, block)) => block.slice_ref(item),
+            None => Bytes::copy_from_slice(item),
+        };
+        let items = backlog.items().enumerate().map(shared).collect();
         Self { settled: backlog.settled, digest: backlog.digest, inherited: backlog.inherited, items }
     }
 }
@@ -165,15 +190,20 @@ mod tests {
     }
 
     #[test]
-    fn the_buffer_is_compacted_once_most_of_it_is_settled_and_then_given_back() {
-        const ITEM: usize = 256 << 10;
+    fn items_of_any_size_are_kept_whole_and_settled_ones_give_their_memory_back() {
+        let item = |number: u64| vec![number as u8; [0, 7, 40_000, 0, BLOCK_BYTES, 300][number as usize % 6]];
         let mut backlog = Backlog::default();
-        (0..8).for_each(|byte| backlog.push(&[byte; ITEM]));
-        backlog.discard(Seq(4));
-        assert_eq!(backlog.buffer.len(), 8 * ITEM);
-        backlog.discard(Seq(5));
-        assert_eq!((backlog.buffer.len(), backlog.buffer.capacity()), (3 * ITEM, 7 * ITEM));
-        assert_eq!(backlog.get(Seq(6)), Some(&[5; ITEM][..]));
+        for last in 1..=200 {
+            backlog.push(&item(last));
+            backlog.discard(Seq(if last < 150 { last / 3 } else { last - last % 4 }));
+            let kept = Vec::from_iter((backlog.settled().next().0..=last).map(item));
+            assert!(backlog.items().eq(&kept) && Backlog::from(Portable::from(backlog.clone())) == backlog);
+            assert_eq!(backlog.weight(), kept.iter().map(|it| it.len() + ITEM_OVERHEAD).sum::<usize>());
+            let held =
+                backlog.blocks.iter().map(|(_, it)| it.len()).sum::<usize>() + backlog.buffer.capacity();
+            assert!(held <= backlog.weight() + 3 * BLOCK_BYTES, "{held} bytes after {last}");
+        }
+        assert!(backlog.blocks.is_empty() && backlog.buffer.is_empty());
     }
 
     #[test]

@@ -7,6 +7,7 @@ use crate::attempts::Attempts;
 use crate::bookings::KnownBookings;
 use crate::delays::Delays;
 use crate::member::Unsteadiness;
+use crate::memory::LedgerRoom;
 use crate::peer_speeds::PeerSpeeds;
 use crate::senders::Senders;
 use crate::sync_times::SyncTimes;
@@ -62,6 +63,7 @@ pub(crate) struct Host {
     pub cluster_version: crate::ProtocolVersion,
     /// How many sessions it is a member of, as of the last poll.
     pub replicas: usize,
+    pub ledger_room: LedgerRoom,
     pub sync_times: SyncTimes,
     pub delays: Delays,
     pub unsteadiness: Unsteadiness,
@@ -108,6 +110,7 @@ impl Host {
             build_version: crate::ProtocolVersion::newest(),
             cluster_version: crate::ProtocolVersion::FIRST,
             replicas: 0,
+            ledger_room: LedgerRoom::UNLIMITED,
             sync_times: SyncTimes::default(),
             delays: Delays::default(),
             unsteadiness: Unsteadiness::default(),

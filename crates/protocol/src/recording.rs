@@ -17,7 +17,7 @@ pub struct Recording {
     pub marks: Vec<[u8; 2]>,
     /// Chained over every emission and state slice since the session began.
     pub digest: Digest,
-    /// The bytes that its outputs and effects take. It comes last, so that it can be read without decoding the rest.
+    /// The bytes that its outputs, effects and calls take. It comes last, so that it can be read without decoding the rest.
     pub weight: [u8; 4],
 }
 

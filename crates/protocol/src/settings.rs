@@ -36,6 +36,12 @@ impl Settings {
         let share = self.log_budget_bytes / replicas.max(1) as u64;
         share.clamp(state_bytes / 2, state_bytes).max(self.least_log_bytes)
     }
+
+    /// How much of each log is kept in memory. Together they take at most a sixteenth of the limit.
+    pub(crate) fn cached_log_bytes(&self, replicas: usize) -> usize {
+        let share = self.limits.memory_bytes / 16 / replicas.max(1) as u64;
+        share.min(self.log_cache_bytes as u64) as usize
+    }
 }
 
 impl Default for Settings {

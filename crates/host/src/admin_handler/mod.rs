@@ -194,6 +194,7 @@ impl AdminWorker {
         }
         statite_membrane::check(&bundle).map_err(|rejection| rejection.to_string())?;
         self.bundles.put(bundle.bytes()).map_err(|error| format!("cannot store the bundle: {error}"))?;
+        bundles::report_assets(&self.mailbox, &bundle);
         if bundle.is_slow_to_load() {
             self.preparer.prepare(bundle.hash(), Vec::new());
         }
@@ -249,7 +250,11 @@ impl AdminWorker {
             Call::Feed { topic, session, after } => {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))
             }
-            Call::HasBundle(hash) => Reply::HasBundle(bundles::read_whole(bundles, &hash)?.is_some()),
+            Call::HasBundle(hash) => {
+                let bundle = bundles::read_whole(bundles, &hash)?;
+                // An operator asks this before it reserves room for a session.
+                Reply::HasBundle(bundle.inspect(|it| bundles::report_assets(&self.mailbox, it)).is_some())
+            }
             Call::CheckParts { bundle, parts } => {
                 // A host that has them in memory repairs its disk from there.
                 let program = Program::in_memory(bundle, self.engine);

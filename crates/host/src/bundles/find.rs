@@ -8,13 +8,30 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use statite_membrane::{Bundle, PART_BYTES, PartHash, Program};
-use statite_protocol::{BundleHash, HostId};
+use statite_protocol::{BundleHash, Growth, HostId, Input};
 use statite_store::Bundles;
 
 use crate::dependencies::Dependencies;
+use crate::mail::Mailbox;
 
 /// A peer that takes longer may have a disk that hangs, so it is waited for only once the others have been asked.
 const FIRST_PIECE_WITHIN: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LoadError {
+    /// All of the app is on the disk, so that can still rebuild its sessions.
+    #[error("this host cannot spare {} MiB for the app's assets; raise `limits.memory_mib`", .0.div_ceil(1 << 20))]
+    LacksMemory(u64),
+    #[error("{0}")]
+    Other(String),
+}
+
+/// Has the protocol charge the app's sessions for its assets.
+pub(crate) fn report_assets(mailbox: &Mailbox, bundle: &Bundle) {
+    if let packs @ [_, ..] = &bundle.packs()[..] {
+        mailbox.input(Input::Assets { bundle: bundle.hash(), packs: packs.into() });
+    }
+}
 
 /// A damaged bundle counts as missing. Its large assets are not loaded.
 pub(crate) fn read(bundles: &Bundles, hash: &BundleHash) -> Option<Bundle> {
@@ -52,13 +69,14 @@ pub(crate) fn load(
     dependencies: &Dependencies,
     hash: BundleHash,
     peers: impl Iterator<Item = HostId> + Clone + Sync,
-) -> Result<Arc<Program>, String> {
+    growth: Growth,
+) -> Result<Arc<Program>, LoadError> {
     let finder = Finder::new(dependencies, peers);
-    let bundle = finder.bundle(hash)?;
+    let bundle = finder.bundle(hash).map_err(LoadError::Other)?;
     if !bundle.has_assets_loaded() {
-        finder.compile_during(&bundle, || finder.load_assets(&bundle)).0?;
+        finder.compile_during(&bundle, || finder.load_assets(&bundle, growth)).0?;
     }
-    dependencies.verdicts.load(&bundle, dependencies.engine).map_err(|rejection| rejection.to_string())
+    dependencies.verdicts.load(&bundle, dependencies.engine).map_err(|it| LoadError::Other(it.to_string()))
 }
 
 /// Gets all of the app onto the disk, and compiles it if that is slow.
@@ -97,6 +115,7 @@ impl<'a, P: Iterator<Item = HostId> + Clone + Sync> Finder<'a, P> {
     pub fn bundle(&self, hash: BundleHash) -> Result<Bundle, String> {
         let bundle = Bundle::decode(self.file(&hash, "bundle")?).map_err(|error| error.to_string())?;
         self.host.slow_bundles.lock().extend(bundle.is_slow_to_load().then_some(hash));
+        report_assets(&self.host.mailbox, &bundle);
         Ok(bundle)
     }
 
@@ -119,21 +138,21 @@ impl<'a, P: Iterator<Item = HostId> + Clone + Sync> Finder<'a, P> {
         })
     }
 
-    fn load_assets(&self, bundle: &Bundle) -> Result<(), String> {
-        parts_to_store(&self.host.bundles, bundle)?;
-        let fits = || self.host.memory.has_room_for_assets(bundle.asset_bytes_to_load());
-        if !fits() {
+    fn load_assets(&self, bundle: &Bundle, growth: Growth) -> Result<(), LoadError> {
+        parts_to_store(&self.host.bundles, bundle).map_err(LoadError::Other)?;
+        let packs = bundle.packs();
+        let reserve = || self.host.memory.reserve_assets(&packs, growth);
+        let reserved = reserve().or_else(|| {
             Program::forget_large_assets(Duration::ZERO);
+            reserve()
+        });
+        if reserved.is_none() {
+            self.fetch_parts(bundle).map_err(LoadError::Other)?;
+            return Err(LoadError::LacksMemory(packs.iter().map(|pack| pack.bytes).sum()));
         }
-        if !fits() {
-            let mib = bundle.asset_bytes_to_load().div_ceil(1 << 20);
-            return Err(format!(
-                "this host cannot spare {mib} MiB for the app's assets; raise `limits.memory_mib`"
-            ));
-        }
-        bundle.load_assets(&|hash| self.file(hash, "assets"))?;
+        let loaded = bundle.load_assets(&|hash| self.file(hash, "assets"));
         // They may have been in memory already, and then the disk was not asked.
-        store_parts(&self.host.bundles, bundle)
+        loaded.and_then(|()| store_parts(&self.host.bundles, bundle)).map_err(LoadError::Other)
     }
 
     /// From this host's disk, or else from the first peer that has it. Either way it is on the disk afterwards.

@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use statite_membrane::{Bindings, Bundle, Engine, LogLevel, Program};
-use statite_protocol::{BundleHash, HostId, SessionId};
+use statite_protocol::{BundleHash, Growth, HostId, SessionId};
 
 use super::work::CopyStatus;
-use crate::bundles;
+use crate::bundles::{self, LoadError};
 use crate::dependencies::Dependencies;
 
 /// How much slower than a source this host may be at first. The interpreter alone is about 70 times slower.
@@ -25,11 +25,10 @@ pub(super) struct HostBindings {
 
 impl HostBindings {
     pub fn program(&self, hash: BundleHash) -> Result<Arc<Program>, String> {
-        bundles::load(
-            &self.dependencies,
-            hash,
-            self.peers.iter().copied().take_while(|_| !self.is_discarded()),
-        )
+        let peers = self.peers.iter().copied().take_while(|_| !self.is_discarded());
+        let loaded = bundles::load(&self.dependencies, hash, peers, Growth::Committed);
+        self.status.lacks_memory.store(matches!(loaded, Err(LoadError::LacksMemory(_))), Ordering::Relaxed);
+        loaded.map_err(|error| error.to_string())
     }
 }
 

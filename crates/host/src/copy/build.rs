@@ -86,6 +86,7 @@ impl Instance {
     fn load(&self, position: Position) -> Result<Base, String> {
         let failed = |error: io::Error| {
             self.status.has_corrupt_base.store(is_corruption(&error), Ordering::Relaxed);
+            self.status.lacks_memory.store(error.kind() == ErrorKind::OutOfMemory, Ordering::Relaxed);
             format!("cannot load the base at {position}: {error}")
         };
         let reader = self.dependencies.bases.load(self.session, position).map_err(failed)?;

@@ -69,10 +69,13 @@ pub(super) struct CopyStatus {
     pub state_bytes: AtomicU64,
     /// What it counts for in the host's [`MemoryBudget`](super::MemoryBudget).
     pub charged_bytes: AtomicU64,
+    pub ledger_bytes: AtomicU64,
     /// What it holds besides, during an upgrade.
     pub borrowed_bytes: AtomicU64,
     /// The most that it has been refused for state that is committed, or zero.
     pub refused_bytes: AtomicU64,
+    /// Its present job has found no memory for its app's assets, or the machine has none for its base.
+    pub lacks_memory: AtomicBool,
     /// The base that it was to be built from has failed its checks.
     pub has_corrupt_base: AtomicBool,
     pub late_cut: LateCut,

@@ -112,7 +112,8 @@ impl Supervisor {
         let program = match Program::in_memory(bundle, dependencies.engine) {
             Some(program) => program,
             None => {
-                bundles::load(&dependencies, bundle, std::iter::empty()).map_err(JobFailure::unavailable)?
+                bundles::load(&dependencies, bundle, std::iter::empty(), statite_protocol::Growth::Committed)
+                    .map_err(|error| JobFailure::unavailable(error.to_string()))?
             }
         };
         let memory = Reservation::new(self.memory.clone());

@@ -19,7 +19,8 @@ use super::jobs::JobMetrics;
 pub(super) type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 pub(super) type Seconds = Counter<f64, std::sync::atomic::AtomicU64>;
 
-const TROUBLES: [&str; 6] = ["diverged", "copy_failed", "passed_over", "paused", "turn_failed", "sealed"];
+const TROUBLES: [&str; 7] =
+    ["diverged", "copy_failed", "passed_over", "paused", "held_for_memory", "turn_failed", "sealed"];
 
 pub(crate) struct Metrics {
     pub turns_run: Counter,
@@ -97,6 +98,7 @@ impl Metrics {
             Notice::PassedOver { .. } => trouble("passed_over"),
             Notice::TurnFailed { .. } => trouble("turn_failed"),
             Notice::Paused(true) => trouble("paused"),
+            Notice::HeldForMemory(true) => trouble("held_for_memory"),
             Notice::Sealed => trouble("sealed"),
             _ => {}
         }

@@ -68,6 +68,7 @@ pub(crate) fn log_notice(session: SessionId, notice: &Notice) {
         Notice::Diverged { .. } => tracing::error!(%session, %detail, "{name}"),
         Notice::CopyFailed(_)
         | Notice::Paused(true)
+        | Notice::HeldForMemory(true)
         | Notice::Sealed
         | Notice::TurnFailed { .. }
         | Notice::Suspended(_) => {

@@ -51,7 +51,8 @@ fn admission(scenario: &Scenario, sky: &Sky, plans: &[SessionPlan]) -> Admission
     Arc::new(move |host, sessions| {
         let loads = || sessions.iter().map(|&session| &loads[session]);
         // Hosts count the whole memory, which also has the app's stack and data.
-        let states: Vec<_> = loads().map(|load| load.state_bytes() + (1 << 20)).collect();
+        let states: Vec<_> =
+            loads().map(|load| statite_protocol::Charge::of_state(load.state_bytes() + (1 << 20))).collect();
         let cores = loads().map(costs::app_cores).sum::<f64>() / speeds[&host];
         let least_turn_s = hosts.least_turn_time(host).as_secs_f64();
         let capped_cores = || loads().map(|load| load.input_rate() * least_turn_s);

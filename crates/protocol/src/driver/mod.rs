@@ -169,8 +169,14 @@ impl Driver {
         self.node.bookings_for_other_cells(now)
     }
 
-    pub fn state_sizes(&self) -> BTreeMap<SessionId, u64> {
-        self.node.state_sizes().collect()
+    /// What each session here takes, or will once its copy has been loaded and has caught up.
+    pub fn charges(&self) -> BTreeMap<SessionId, crate::Charge> {
+        self.node.charges().collect()
+    }
+
+    /// The version that a session here is being upgraded to.
+    pub fn wanted_bundle(&self, session: SessionId) -> Option<BundleHash> {
+        self.node.wanted_bundle(session)
     }
 
     /// The version of its app that a session here runs.

@@ -77,8 +77,11 @@ impl<A: App> Runner<A> {
                 CopyReport::Replayed { outcomes, usage }
             }
             Err(divergence) => {
-                self.machine = None;
+                let lacks_memory = self.machine.take()?.app.lacks_memory();
                 match divergence.is_hosts_fault {
+                    true if lacks_memory => {
+                        CopyReport::LacksMemory { why: divergence.why, state_bytes: 0, ledger_bytes: 0 }
+                    }
                     true => CopyReport::Failed(divergence.why),
                     false => CopyReport::Diverged(divergence),
                 }

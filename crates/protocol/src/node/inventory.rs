@@ -18,6 +18,10 @@ impl Node {
         self.replicas.get(&session).map(|replica| replica.member.bundle())
     }
 
+    pub fn wanted_bundle(&self, session: SessionId) -> Option<BundleHash> {
+        self.replicas.get(&session)?.member.preparation.wanted()
+    }
+
     pub fn bundles(&self) -> impl Iterator<Item = BundleHash> {
         let joined = self.replicas.values().map(|replica| replica.member.consensus.versions());
         joined

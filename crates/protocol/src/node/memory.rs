@@ -1,4 +1,5 @@
-//! Takes memory from followers' copies for a session that has no copy on any host.
+//! What a host's sessions are charged in its [account](crate::memory), and taking memory from followers' copies for a
+//! session that has no copy on any host.
 //!
 //! Sessions can together outgrow their hosts, since a source grants growth without asking its crew. Each needs only
 //! one copy to be served, and a follower without one keeps its log, its base and its vote.
@@ -7,7 +8,8 @@ use std::time::Duration;
 
 use super::Node;
 use super::replica::Replica;
-use crate::{SessionId, Time};
+use crate::memory::LedgerRoom;
+use crate::{AssetPack, BundleHash, Charge, Growth, MemoryAccount, Needs, SessionId, Time};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Time for a source without a copy to hand over to a follower that has one.
@@ -24,14 +26,19 @@ enum Use {
     Spare,
 }
 
-/// The copies that must go for one of `bytes` to fit, by the rule of loading: there must be room to cut the largest.
-/// No spare copy goes while that would not be enough.
-fn in_the_way(bytes: u64, limit: u64, mut others: Vec<(Use, u64, SessionId)>) -> Vec<(Use, SessionId)> {
-    others.sort();
-    let (mut total, mut largest, mut surplus) = (bytes, bytes, Vec::new());
-    for (used_as, size, session) in others {
-        if total.saturating_add(size).saturating_add(largest.max(size)) <= limit {
-            (total, largest) = (total + size, largest.max(size));
+/// The copies that must go for those in `account` to fit. No spare copy goes while that would not be enough.
+fn in_the_way(
+    mut account: MemoryAccount,
+    mut others: Vec<(Use, Charge, SessionId)>,
+) -> Vec<(Use, SessionId)> {
+    others.sort_by_key(|(used_as, it, session)| {
+        (*used_as, it.state_bytes.saturating_add(it.ledger_bytes), *session)
+    });
+    let mut surplus = Vec::new();
+    for (used_as, charge, session) in others {
+        let with_it = account.clone().with(&charge);
+        if with_it.fits(Growth::Committed) {
+            account = with_it;
         } else if used_as == Use::Needed {
             return Vec::new();
         } else if surplus.first().is_none_or(|&(first, _)| first == used_as) {
@@ -41,26 +48,76 @@ fn in_the_way(bytes: u64, limit: u64, mut others: Vec<(Use, u64, SessionId)>) ->
     surplus
 }
 
+/// As in [`Workload::app`](crate::Workload::app).
+fn app_of(bundle: BundleHash) -> [u8; 8] {
+    *bundle.first_chunk().expect("a hash is longer")
+}
+
 impl Node {
+    pub(super) fn on_assets(&mut self, bundle: BundleHash, packs: Vec<AssetPack>) {
+        match packs.is_empty() {
+            true => self.assets.remove(&app_of(bundle)),
+            false => self.assets.insert(app_of(bundle), packs),
+        };
+    }
+
+    /// A host that has never seen the app finds out only when it builds a copy.
+    fn with_assets(&self, app: [u8; 8], charge: Charge) -> Charge {
+        Charge { assets: self.assets.get(&app).cloned().unwrap_or_default(), ..charge }
+    }
+
+    /// What each session on this host is known to take, whether or not its copy has been loaded.
+    pub fn charges(&self) -> impl Iterator<Item = (SessionId, Charge)> {
+        let joined =
+            self.replicas.iter().map(|(&session, it)| (session, it.member.bundle(), it.member.charge()));
+        let recovered = self.recovered_replicas.iter().map(|(&session, it)| {
+            (session, it.metadata.versions.current, Charge::of_state(it.metadata.bounds.state_bytes))
+        });
+        joined.chain(recovered).map(|(session, bundle, it)| (session, self.with_assets(app_of(bundle), it)))
+    }
+
+    /// The same with all that the host has promised, and one more session.
+    pub(super) fn charges_with(&self, now: Time, needs: Needs) -> Vec<Charge> {
+        let held = self.charges().map(|(session, charge)| {
+            let told = self.replicas.get(&session).map_or(0, |it| it.member.needs().state_bytes);
+            Charge { state_bytes: charge.state_bytes.max(told), ..charge }
+        });
+        let coming = self.offers.promised(now).chain([needs]).map(|needs| {
+            let charge = Charge { ledger_bytes: needs.ledger_bytes, ..Charge::of_state(needs.state_bytes) };
+            self.with_assets(needs.workload.app, charge)
+        });
+        held.chain(coming).collect()
+    }
+
+    /// Members note each change of their ledgers. This allows for states, assets, and members that have left.
+    fn share_ledger_room(&mut self) {
+        let empty = self.host.settings.memory_account(&[]);
+        let charges = self.charges().map(|it| it.1).filter(|it| empty.could_hold(it));
+        let account = charges.fold(empty.clone(), |account, it| account.with(&it));
+        let taken = self.replicas.values().map(|it| it.member.counted_ledger_bytes()).sum();
+        self.host.ledger_room = LedgerRoom::new(&account, self.replicas.len(), taken);
+    }
+
     pub(super) fn make_room_if_due(&mut self, now: Time) {
         if now < self.make_room_at {
             return;
         }
         self.make_room_at = now + LOOK_EVERY;
         self.replicas.values_mut().for_each(|replica| replica.watch_memory(now));
+        self.share_ledger_room();
 
-        let limit = self.host.settings.limits.memory_bytes;
+        let wanted = |it: &Replica| self.with_assets(app_of(it.member.bundle()), it.member.wanted_charge());
         let waiting = self.replicas.iter().filter_map(|(&session, replica)| {
-            let (is_source, bytes) = (replica.source.is_some(), replica.member.wanted_bytes());
+            let is_source = replica.source.is_some();
             let due = replica.starved_since? + if is_source { SOURCE_WAITS } else { FOLLOWER_WAITS };
-            (now >= due && bytes <= limit / 2).then_some((due, session, is_source, bytes))
+            let alone = self.host.settings.memory_account(&[wanted(replica)]);
+            (now >= due && alone.fits(Growth::Committed)).then_some((due, session, is_source, alone))
         });
-        let Some((_, starved, is_source, bytes)) = waiting.min() else { return };
+        let Some((_, starved, is_source, alone)) = waiting.min_by_key(|it| (it.0, it.1)) else { return };
         let others = self.replicas.iter().filter(|&(&session, _)| session != starved);
-        let others =
-            others.filter_map(|(&session, it)| Some((it.use_of_copy()?, it.member.wanted_bytes(), session)));
+        let others = others.filter_map(|(&session, it)| Some((it.use_of_copy()?, wanted(it), session)));
 
-        for (used_as, session) in in_the_way(bytes, limit, others.collect()) {
+        for (used_as, session) in in_the_way(alone, others.collect()) {
             let replica = self.replicas.get_mut(&session).expect("only replicas are in the way");
             replica.wake = now;
             match &mut replica.source {
@@ -99,9 +156,8 @@ mod tests {
     fn going(others: &[(Use, u64)]) -> Vec<u64> {
         let named = |size: u64| format!("{size:032x}").parse().unwrap();
         let surplus = in_the_way(
-            100,
-            256,
-            others.iter().map(|&(used_as, size)| (used_as, size, named(size))).collect(),
+            MemoryAccount::new(256).with(&Charge::of_state(100)),
+            others.iter().map(|&(used_as, size)| (used_as, Charge::of_state(size), named(size))).collect(),
         );
         others.iter().map(|it| it.1).filter(|&size| surplus.iter().any(|it| it.1 == named(size))).collect()
     }

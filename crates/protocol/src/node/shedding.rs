@@ -9,7 +9,7 @@
 //!
 //! | When | The host |
 //! |---|---|
-//! | Its copies would need over 75% of its cores, or their jobs have waited over 10 ms on average for 0.75 s | Declines new sessions, and reports that it has no room, so that sources look elsewhere |
+//! | Its copies would need over 75% of its cores, their jobs have waited over 10 ms on average for 0.75 s, or its live thread is full | Declines new sessions, and reports that it has no room, so that sources look elsewhere |
 //! | They need over 86% by the estimate, or have been seen to get less than they need | Pauses followers, and standbys after them. A paused copy keeps its log, its base and its vote |
 //! | Only sources are left, and they still get less than they need | Pauses those that need the most time for the least state. Each hands over if a follower can take it, and otherwise refuses its clients as `overloaded` |
 //!
@@ -72,6 +72,8 @@ fn cores_needed(claims: &[CpuClaim]) -> f32 {
 #[derive(Default)]
 pub(super) struct Shedder {
     pub waiting: Waiting,
+    /// Even an idle session takes that thread's time, and pausing its copy would free none.
+    pub is_live_thread_full: bool,
     /// The host's cores, once a trial has counted them.
     cores: Option<f32>,
     /// The cores that the host really gets, while that is fewer, and since when no work has waited long.
@@ -87,7 +89,7 @@ impl Shedder {
     }
 
     pub fn room(&self) -> Room {
-        if self.waiting.is_long() { Room::NONE } else { self.room }
+        if self.waiting.is_long() || self.is_live_thread_full { Room::NONE } else { self.room }
     }
 
     fn falls_short(&self, claims: &[CpuClaim]) -> bool {

@@ -58,7 +58,9 @@ pub(super) fn of(ctx: &Context, member: &Member, source: Option<&Source>) -> Opt
             State::Disputed(Dispute::default())
         }
         (Closure::Open, None) if source.is_some_and(|it| it.is_out_of_range(ctx)) => State::OutOfRange,
-        (Closure::Open, None) if source.is_some() && member.is_paused => State::Overloaded,
+        (Closure::Open, None) if source.is_some_and(|it| member.is_paused || it.lacks_memory()) => {
+            State::Overloaded
+        }
         (Closure::Open, None) if source.is_some_and(|it| it.is_stalled(ctx.now)) => State::Stalled,
         (Closure::Open, None) => {
             source.and_then(|it| it.silent_stations(ctx.now)).map_or(State::Serving, State::Unnoted)

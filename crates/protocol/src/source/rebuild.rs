@@ -31,7 +31,7 @@ pub(super) fn waiting(
 ) -> Vec<MemberId> {
     // A member that kept up has about `longest_replay` of log after its base. One that takes much longer was too slow
     // to keep up, and another would be sooner.
-    let first_within = LOAD_WITHIN.min(longest_replay(member.wanted_bytes()) * 3 / 2);
+    let first_within = LOAD_WITHIN.min(longest_replay(member.wanted_charge().state_bytes) * 3 / 2);
     if waited > if is_steady { 2 * LOAD_WITHIN } else { first_within } {
         return Vec::new();
     }

@@ -40,6 +40,7 @@ mod live_data;
 mod log_paths;
 mod lost_records;
 mod machine;
+mod memory;
 mod new_disks;
 mod other_histories;
 mod outages;

@@ -160,7 +160,7 @@ fn every_disk_that_has_a_turn_knows_how_far_that_grew_the_state() {
     stage.settle(client);
     stage.restart_with_disks(stage.disks());
     for host in &stage.hosts[..3] {
-        let sizes = host.node.as_ref().unwrap().state_sizes();
-        assert_eq!(Vec::from_iter(sizes.into_values().map(|bytes| bytes >> 20)), [100]);
+        let sizes = host.node.as_ref().unwrap().charges();
+        assert_eq!(Vec::from_iter(sizes.into_values().map(|it| it.state_bytes >> 20)), [100]);
     }
 }
