@@ -52,6 +52,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Restarts and old disks](restarts-and-old-disks.md) | A restarted host is no witness to the configuration until it has heard from others |
 | [Names and closes on hosts](names-and-closes-on-hosts.md) | Hosts outside a crew keep its name and remember its forced close, in case the stations go back. Copies of tombstones failed |
 | [Checking seeded copies](checking-seeded-copies.md) | The source logs digests of its whole state, in parts, whenever the voters have changed |
+| [One account of memory](one-account-of-memory.md) | States, ledgers and assets are added up in one place, and ledgers share what is left as queues share a buffer |
 | [One account](one-account.md) | A close, a save and a restore read one list of what has left a session, and one of what it owes |
 | [One path and three answers](one-path-and-three-answers.md) | A command for many sessions runs the single one, and a lookup can answer that it does not know |
 | [True results](true-results.md) | The ledger alone says which calls and jobs are open, and no answer is believed that a running request could explain |

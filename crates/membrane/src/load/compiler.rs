@@ -7,6 +7,7 @@
 
 mod child;
 mod code;
+mod slots;
 
 use std::{
     env,
@@ -25,6 +26,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::code::Code;
+pub use self::slots::fit_compilers_to;
 use super::rejection::Reason;
 use crate::{Assets, Bundle, Engine};
 
@@ -88,6 +90,7 @@ pub(super) fn try_inspecting(bundle: &Bundle) -> Result<(), Reason> {
 
 /// The module's two variants. It must have passed inspection.
 pub(super) fn compile(bundle: &Bundle, engine: Engine, budget: Budget) -> Result<Code, Reason> {
+    let _slot = slots::COMPILERS.take();
     let code = Code(run(bundle, Some(engine), budget)?);
     code.variants(engine)?;
     Ok(code)

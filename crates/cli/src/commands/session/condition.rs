@@ -14,7 +14,10 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         Some(State::Serving) => return stuck_call(session).or_else(|| starved_jobs(session)),
         Some(State::Closed) => return None,
         Some(State::OutOfRange) => format!("a host in range of {} to take it over", session.status().site),
-        Some(State::Overloaded) => format!("processor time on a host in range of {}", session.status().site),
+        Some(State::Overloaded) => format!(
+            "processor time on a host in range of {}, or the memory that unconfirmed outputs and open requests take",
+            session.status().site
+        ),
         Some(State::Stalled) => {
             "a majority of its crew to answer its source, and to have its state on their disks".into()
         }
