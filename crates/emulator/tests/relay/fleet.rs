@@ -1,4 +1,6 @@
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use statite_emulator::{Emulator, Fleet, Harm, Lane, Party, Rule, Settings, TerminalId};
@@ -8,6 +10,13 @@ use crate::faults::from_host;
 use crate::world::*;
 
 const KEY: [u8; 32] = [7; 32];
+
+/// Tests take addresses in turn, since two that drew them could draw the same. Each process has its own.
+fn three_addresses() -> [SocketAddr; 3] {
+    static TAKEN: AtomicU8 = AtomicU8::new(1);
+    let [.., x, y] = std::process::id().to_be_bytes();
+    [(); 3].map(|()| (Ipv4Addr::new(127, 248 + x % 7, y, TAKEN.fetch_add(1, Relaxed)), 7410).into())
+}
 
 /// Three machines on loopback, started apart so that their clocks differ. The terminals are on
 /// machine 0, host 0 on machine 1, and the other hosts on machine 2. The second cell is all on machine 0.
@@ -20,9 +29,7 @@ fn fleet_with_pairs_of(
     sky: &SkyConfig,
     queue_ms: u64,
 ) -> ([Emulator; 3], Vec<SocketAddr>) {
-    let [x, y]: [u8; 2] = rand::random();
-    let machines: Vec<SocketAddr> =
-        (1..=3).map(|z| (Ipv4Addr::new(127, 248 + x % 7, y, z), 7410).into()).collect();
+    let machines = three_addresses().to_vec();
     let base = Settings { queue: ms(queue_ms), cells: 2, ..settings() };
     let emulators = [0, 1, 2].map(|this| {
         std::thread::sleep(ms(70));
@@ -80,12 +87,11 @@ fn a_relay_with_another_key_is_not_heard() {
 
 #[test]
 fn packets_that_the_network_holds_and_then_delivers_together_each_keep_their_own_departure() {
-    let [x, y]: [u8; 2] = rand::random();
-    let address = |z| SocketAddr::from((Ipv4Addr::new(127, 248 + x % 7, y, z), 7410));
-    let (network, base) = (UdpSocket::bind(address(3)).unwrap(), settings());
+    let [at_ground, at_hosts, between] = three_addresses();
+    let (network, base) = (UdpSocket::bind(between).unwrap(), settings());
     // The hosts' machine sends to the ground by way of this test.
-    let [ground, hosts] = [(0, 1), (1, 3)].map(|(this, ground)| {
-        let fleet = Fleet::new(vec![address(ground), address(2)], this, vec![1; 5], KEY);
+    let [ground, hosts] = [(0, at_ground), (1, between)].map(|(this, ground)| {
+        let fleet = Fleet::new(vec![ground, at_hosts], this, vec![1; 5], KEY);
         start(&sky(), Settings { fleet: Some(fleet), ..base.clone() })
     });
     let carry_until = |done: &dyn Fn() -> bool| {
@@ -93,7 +99,7 @@ fn packets_that_the_network_holds_and_then_delivers_together_each_keep_their_own
         while !done() {
             assert!(base.epoch.elapsed() < ms(20_000), "the machines never met");
             let length = network.recv(&mut datagram).unwrap();
-            network.send_to(&datagram[..length], address(1)).unwrap();
+            network.send_to(&datagram[..length], at_ground).unwrap();
         }
     };
     carry_until(&|| ground.silence(1).is_some());
