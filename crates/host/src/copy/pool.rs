@@ -11,7 +11,7 @@ use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use statite_sys::{Slices, prefer, with_block_cache};
+use statite_sys::{Slices, prefer, take_ordinary_priority, with_block_cache};
 
 /// A thread that has had nothing to do for this long ends.
 const RETIRE_AFTER: Duration = Duration::from_secs(10);
@@ -100,6 +100,8 @@ impl Pool {
     }
 
     fn serve(self: Arc<Self>) {
+        // Apps' long turns could starve the transfers that move their sessions away.
+        take_ordinary_priority();
         prefer(self.settings.slices);
         let me = thread::current();
         let mut state = self.state.lock();

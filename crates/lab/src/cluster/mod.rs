@@ -75,6 +75,9 @@ pub(crate) struct ClusterSpec<'a> {
     pub secrets: &'a Path,
 }
 
+/// What the example units give to hosts and stations.
+const NICENESS: i32 = -10;
+
 impl Testbed {
     /// Returns once every host is listening.
     pub fn start(cluster_spec: &ClusterSpec) -> Result<Self, Error> {
@@ -85,6 +88,10 @@ impl Testbed {
 
         let cores = Cores::reserve(scenario, sky);
         let mut settings = emulation(cluster_spec, &cores);
+        if settings.goes_first {
+            // Hosts and stations inherit it. Without the privilege they run as the relay does, at ordinary priority.
+            let _ = rustix::process::setpriority_process(None, NICENESS);
+        }
         let Fleet { layout, place, .. } = &*cluster_spec.fleet;
         let cell = layout.has_a_cell_per_machine().then_some(place.this);
         let stations = StationPlace::all(scenario, sky, (&layout.sessions, cell), &mut settings.terminals);
