@@ -105,3 +105,15 @@ class Times(unittest.TestCase):
             {case: row["seconds"] + row["processor_seconds"] for case, row in times.read(kept).items()},
             {"passed": "34", "new": "34", "failed": "12", "died": "12", "not run": "12"},
         )
+
+
+class Holding(unittest.TestCase):
+    def held(self, stolen_share):
+        hold = schedule.Hold()
+        return [second for second in range(1000) if hold.is_on(second, stolen_share(second))]
+
+    def test_no_case_starts_while_the_hypervisor_withholds_much(self):
+        self.assertEqual(self.held(lambda second: 0.3 if 500 <= second < 540 else 0.05), list(range(500, 541)))
+
+    def test_a_machine_that_never_calms_still_runs_its_cases(self):
+        self.assertAlmostEqual(len(self.held(lambda _: 0.5)), 430, delta=2)

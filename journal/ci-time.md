@@ -201,3 +201,10 @@ It runs the tests of the changed packages and of their dependents, every changed
 - Every package is below `statite`, whose tests take minutes. They run only if it has changed itself.
 - An area takes many minutes on 8 cores, so the sample takes each file's cheapest case that is no control, and then the next.
 - Each run locks a file for each core that it uses: 8 for a quick run, and all for a full one. A run that waits holds none, so a stream of quick runs can keep a full one waiting. `audit/cases/run` by itself takes no lock.
+
+## Cases wait for the hypervisor
+
+Two runs failed in cases that had passed with the same binary, while the hypervisor withheld 12 to 40% of their time and stopped the machine for 0.4 to 3 s. Sampled every 10 s, such spells lasted 30 to 40 s, and came whether 14 or 27 cores were busy.
+So the runner now starts no case during one. No verdict changes, and nothing is run again. It does not help a case that is already running, such as H905's, which demands no refusal for 330 s.
+
+The relay's tests drew their addresses from 1,792 blocks, and two once drew the same. They now take them in turn.

@@ -49,6 +49,11 @@ class Load:
         spare = sum(now.idle - then.idle - IDLE_TICKS_PER_STOLEN * (now.stolen - then.stolen) for then, now in pairs)
         return 1 - spare / max(1, sum(now.total - then.total for then, now in pairs))
 
+    def stolen_share(self, cores: Sequence[int]) -> float:
+        """How much of their time the hypervisor withheld in the last second."""
+        pairs = [(self.readings[0][core], self.readings[-1][core]) for core in cores]
+        return sum(now.stolen - then.stolen for then, now in pairs) / max(1, sum(now.total - then.total for then, now in pairs))
+
 
 class Stalls:
     """A thread on each core does nothing but sleep. A stall is the time by which one of them wakes late."""

@@ -15,6 +15,10 @@ CORES_WHEN_BUSY = 2
 # A case may also use the pool, for bursts and for programs that size themselves by the cores that they see.
 # One that owns this many has no need to. The lab wants as many before its threads poll.
 ENOUGH_CORES = 16
+# Cases wait until the hypervisor has withheld less than this share of the time, for this long.
+STOLEN_SHARE, CALM_FOR_S = 0.15, 2
+# In all they wait for at most this long, and this share of the run so far.
+HELD_AT_FIRST_S, HELD_SHARE = 30, 0.4
 
 
 @dataclass(frozen=True)
@@ -49,6 +53,23 @@ def sample(cases: Iterable[Needs], core_seconds: float) -> list[Needs]:
             chosen.append(case)
             core_seconds -= case.cost
     return chosen
+
+
+class Hold:
+    """A host that the hypervisor stops is a fault that its case did not ask for. So no case starts while that is going on,
+    or just after. A machine that is always like that is waited for only so long."""
+
+    def __init__(self) -> None:
+        self.until = self.held = self.asked = 0.0
+        self.was_on = False
+
+    def is_on(self, now: float, stolen_share: float) -> bool:
+        self.held += (now - self.asked) * self.was_on
+        self.asked = now
+        if stolen_share > STOLEN_SHARE:
+            self.until = now + CALM_FOR_S
+        self.was_on = now < self.until and self.held < HELD_AT_FIRST_S + now * HELD_SHARE
+        return self.was_on
 
 
 class Schedule:
