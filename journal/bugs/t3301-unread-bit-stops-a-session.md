@@ -1,0 +1,13 @@
+Open. **T3301: one flipped bit in a source, which no turn ever reads, stops the session at its next change of crew.** Nothing is lost, but the way on is a forced close and a restore.
+
+- **Promise.** 11: there is no refusal after one fault with a standby. Every turn in the log is right, and both followers have the right state.
+- **Trigger.** A bit flips anywhere in the source's copy, even in free memory. A voter is then replaced, as happens every few minutes under a moving sky. It is the same if the bit flips in the follower that is about to take over (seen once, with a drain of the source).
+- **Harm.** The session is `stalled` until an operator acts, and clients are told `unreachable`.
+- **Cause.** The source logs digests of its own damaged state (`Machine::fill_in_check`). The entry is committed before anybody compares, and `passes_check` then fails on every right copy, at every replay. That is treated as a wrong turn, although the two followers agree with each other and with all that was emitted.
+- **Brought in by a fix?** Yes, by that of [O2774](o2774-flipped-bit-spreads-to-every-copy.md). [Its decision](../checking-seeded-copies.md) does not list this cost. `58693543` passes the case.
+  There such a bit stops the session only if a turn reads it, or the sweep reaches its slice, while that copy is the source. A sweep of 256 MiB takes a million turns, so the copy has usually been dropped or become a follower by then.
+- **Suggested fix.** Let a copy that fails only a check carry on, and report its own digest. If two voters with separate pasts report the same one, the source gives up its copy, and its successor logs that the check is void. Until then, list the cost in the decision and in `docs/protocol.md`.
+
+Found by a model. In the control no bit flips.
+
+    audit/cases/run T3301
