@@ -1,4 +1,4 @@
-Open. **T3301: one flipped bit in a source, which no turn ever reads, stops the session at its next change of crew.** Nothing is lost, but the way on is a forced close and a restore.
+Open. **T3301: one flipped bit in a source, which no turn ever reads, stops the session at its next change of crew.** Nothing is lost. The operator must either restore it from a follower, or empty the two right disks.
 
 - **Promise.** 11: there is no refusal after one fault with a standby. Every turn in the log is right, and both followers have the right state.
 - **Trigger.** A bit flips anywhere in the source's copy, even in free memory. A voter is then replaced, as happens every few minutes under a moving sky. It is the same if the bit flips in the follower that is about to take over (seen once, with a drain of the source).
