@@ -1,5 +1,5 @@
-"""A session has been saved with `--unrecorded`. Later it is closed with `--discard-unsaved` while its service is down. The command
-says that it will close by itself, and that a plain close tells whether it has. That must not take the discard back."""
+"""A session has been saved with `--unrecorded`. Later it is closed with `--discard-unsaved` while its service is down. The
+command says that it will close by itself, and that a plain close tells whether it has. That must not undo the discard."""
 
 from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait_for
 

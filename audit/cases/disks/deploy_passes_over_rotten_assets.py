@@ -1,5 +1,5 @@
-"""A part of a running app's large assets has rotted on a host's disk. `statite deploy` offers the files again, so that host must read
-the part at once, and replace it."""
+"""A part of a running app's large assets has rotted on a host's disk. `statite deploy` offers the files again, so that host
+must read the part at once, and replace it."""
 
 import os
 
