@@ -6,19 +6,19 @@ Open. **O3340: while one host is dead, `session list` and the API can list close
   | Sites | Other faults | `session list` | `GET /sessions` | `save --site` |
   |---|---|---|---|---|
   | 5 | One dead station at each | Exits with 0. The running session and up to four closed ones are `silent` | 200, with the same list | Exits with 1: "No open session matches" |
-  | 12 | None. A call to a station takes 0.4 s | Exits with 1, with such a list | 503, and it names every host as silent | The same. `status` is right, and takes 30 s |
-  | 3 | One site's stations have just been killed | The same, once | Right | Right |
+  | 12 | None. A call to a station takes 0.4 s | Exits with 1, with such a list | 503, and it names every host as silent | The same. `status` takes 30 s, where it took 12 |
+  | 2 | One site has no station left, and two dead hosts have set | Exits with 1. The closed session is `silent`, and so are live hosts | Right | Not tried |
 
   By that measure, 40 sites need only about 0.12 s for a call to a station, and a large sky always has a dead host.
 - **Harm.** The operator is told that sound hosts do not answer, and to start or revoke them. A backend is told that sessions which it has closed are open. `save`, `upgrade`, `resume` and `close` choose their sessions from the same survey.
 - **Cause.** Keepers hold the names of closed sessions too. `with_stations_facts` (`admin/src/keepers.rs`) asks about those one site at a time, and a site with a dead station waits 1 s for the dead host, in `guess_relays`.
   That runs within `consult_stations`, whose calls all fail after 5 s. A site that was not asked in time has no close, so its names pass for open. `add_records` then surveys the hosts again, after the deadline, and replaces every good answer with a failure.
-- **A fix brought it in,** that of [O2773](o2773-old-stations-give-a-name-away.md). `58693543` passes the case.
+- **A fix brought it in,** that of [O2773](o2773-old-stations-give-a-name-away.md). `58693543` passes the case, and its lists are right in all three rows.
 - **Suggested fix.** Three changes, none of them tried. The second alone ends the wrong answers.
   1. In `with_stations_facts`, ask all sites in one round, and only those stations that have just answered `read_records`.
   2. Count a kept name only if a station of its site has answered that read, or its site has a gap. If that read fails for want of time, the site should be a gap, so that O2773 stays fixed.
   3. In `add_records`, do not let a survey that had no time replace a host's answer.
 
-Found by a model. In the control the same host and stations are dead, and no site has had another session.
+Found by a model. In the control the same stations are dead, and every host answers.
 
     audit/cases/run O3340

@@ -1,19 +1,20 @@
 """A host is dead, and so is one station at each of several sites. Each of those sites has had a session, which is closed.
-`session list` must show the one open session as serving, and none of the closed ones."""
+`session list` must show none of those."""
 
 from harness import Cluster, apps, case, demand, expected_to_fail, say, still_sky, wait_for
 
 SITES = [f"site{number}" for number in range(7)]
 
 
-def list_sessions(sites_with_a_past):
+def list_sessions(is_a_host_dead):
     cluster, app = Cluster(7, still_sky(7, sites=["farm", *SITES])), apps.echo()
-    for site in sites_with_a_past:
+    for site in SITES:
         cluster.operate("session", "close", cluster.create(f"old-{site}", app, "--site", site))
     session, client = cluster.serve("job", app, "--site", "farm")
     wait_for(lambda: len(cluster.sessions()) == 1, "the closed sessions to be deleted", every=0.2)
     crew = cluster.members(session)
-    cluster.kill(next(host for host in cluster.hosts if host not in crew))
+    if is_a_host_dead:
+        cluster.kill(next(host for host in cluster.hosts if host not in crew))
     cluster.stations.kill(*(f"{site}/2" for site in SITES))
     # Until hosts have noticed that those stations are gone, a listing may have no time left to read the keepers.
     for _ in range(3):
@@ -26,9 +27,9 @@ def list_sessions(sites_with_a_past):
 @case("O3340", seconds=30)
 @expected_to_fail("closed sessions are listed as open")
 def at_seven_sites():
-    list_sessions(SITES)
+    list_sessions(is_a_host_dead=True)
 
 
 @case("O3340", seconds=30)
 def control():
-    list_sessions([])
+    list_sessions(is_a_host_dead=False)
