@@ -83,7 +83,7 @@ impl Node {
             Charge { state_bytes: charge.state_bytes.max(told), ..charge }
         });
         let coming = self.offers.promised(now).chain([needs]).map(|needs| {
-            let charge = Charge { ledger_bytes: needs.ledger_bytes, ..Charge::of_state(needs.state_bytes) };
+            let charge = Charge { ledger_bytes: needs.ledger_bytes(), ..Charge::of_state(needs.state_bytes) };
             self.with_assets(needs.workload.app, charge)
         });
         held.chain(coming).collect()

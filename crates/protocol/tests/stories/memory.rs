@@ -76,7 +76,7 @@ fn ledgers_count_when_a_host_admits_a_session() {
     stage.run(500);
     let needs = Needs { state_bytes: 12 * MIB as u64, ..Needs::default() };
     assert_eq!([0, 1, 2, 3].map(|host| reserves(&mut stage, host, needs)), [false, false, false, true]);
-    assert_eq!(stage.status(1).unwrap().needs.ledger_bytes, 8 * MIB as u64, "it goes with an invitation");
+    assert_eq!(stage.status(1).unwrap().needs.ledger_mib, 8, "it goes with an invitation");
 }
 
 #[test]
