@@ -1,21 +1,30 @@
 //! How fast the backlog of a client that was refused may be run.
 //!
 //! Run at full speed, a backlog takes many times its session's share of every link to a follower, and so gets other
-//! sessions refused in turn. It should use only spare capacity. The sign that nothing is left is a standing queue:
-//! a follower's reports take longer to come back than they can. A live thread that is behind delays them too.
+//! sessions refused in turn. So it has a [floor](Backlog::floor), at which it is sure to drain, and beyond that only
+//! spare capacity. No delay lowers the floor: delay has many causes, and a client that had not been refused would have
+//! all its inputs run too.
 //!
-//! Jitter also delays reports, but a lower rate would not help. A queue grows or drains over several reports, while
-//! jitter makes single ones stand out from both their neighbours. So that much delay is tolerated.
+//! The sign that no capacity is spare is a standing queue: a follower's reports take longer to come back than they can.
+//! A live thread that is behind delays them too. The rate starts at 2 MiB a second, grows while reports come back
+//! promptly, and falls when they show a queue of 4 ms beyond the path's jitter. A queue grows or drains over several
+//! reports, while jitter makes single ones stand out from both their neighbours.
 //!
-//! **A client that has been refused** sends only hellos until a source answers. Its backlog is then paced, so that it does
-//! not delay other sessions. The rate starts at 2 MiB a second, grows while followers' reports come back promptly, and falls
-//! when they show a queue of 4 ms beyond the path's jitter. Those turns also wait for other sessions' turns on the host.
+//! Those turns also wait for other sessions' turns on the host.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::timing::LONGEST_PACING_GAP;
-use crate::{MemberId, Time};
+use crate::wire::Hello;
+use crate::{MemberId, Seq, Time};
+
+/// The floor is this many times the rate at which a client offers inputs, so a backlog lasts at most twice its outage.
+const CATCH_UP: f64 = 1.5;
+/// It also has enough to run the backlog in this long, since the client may be waiting for that before it offers more.
+const DRAIN_WITHIN: Duration = Duration::from_secs(20);
+/// The rate of offers, and the size of inputs, are means over about this long.
+const MEAN_OVER: Duration = Duration::from_secs(1);
 
 /// Bytes of input a second. The least is enough for steady progress, which keeps the client from refusing again.
 const FIRST_RATE: f64 = (2 << 20) as f64;
@@ -30,10 +39,8 @@ const BACK_OFF: f64 = 0.7;
 /// that the competing traffic has stopped.
 const GROWTH_STEP: f64 = 0.02;
 const TOLERATED_QUEUE: Duration = Duration::from_millis(4);
-/// Delay that remains at the least rate is not caused by the backlog. A busy machine may cause it, indefinitely. So
-/// each such round tolerates this much more, up to a limit that is still far too short to get a session refused.
-const ALLOWANCE_STEP: Duration = Duration::from_millis(1);
-const MOST_ALLOWANCE: Duration = Duration::from_millis(50);
+/// The most jitter that is tolerated, which is still far too short to get a session refused.
+const MOST_JITTER: Duration = Duration::from_millis(50);
 /// Evenly spread jitter is six times as wide as the mean by which a report stands out.
 const JITTER_WIDTH: u32 = 6;
 /// That mean is over about this many reports.
@@ -52,6 +59,59 @@ const STALE: Duration = Duration::from_secs(1);
 /// A batch holds as many bytes as the present rate allows in this time.
 const BURST: Duration = Duration::from_millis(5);
 
+/// A quotient of two sums, in which older terms count less.
+#[derive(Clone, Copy, Default)]
+struct Mean {
+    sum: f64,
+    weight: f64,
+}
+
+impl Mean {
+    fn fade(&mut self, time: Duration) {
+        let kept = MEAN_OVER.div_duration_f64(MEAN_OVER + time);
+        (self.sum, self.weight) = (self.sum * kept, self.weight * kept);
+    }
+
+    fn add(&mut self, sum: f64, weight: f64) {
+        (self.sum, self.weight) = (self.sum + sum, self.weight + weight);
+    }
+
+    fn get(self) -> f64 {
+        if self.weight > 0.0 { self.sum / self.weight } else { 0.0 }
+    }
+}
+
+/// What a client's hellos say of its inputs, for as long as they say that it is [behind](Hello::behind).
+pub(super) struct Backlog {
+    /// By the client's clock, so that hellos which come in a bunch do not pass for a burst of inputs.
+    stamp: Time,
+    offered: Seq,
+    offers_a_second: Mean,
+    most_waiting: u64,
+}
+
+impl Backlog {
+    pub fn new(hello: &Hello) -> Self {
+        let (offered, offers_a_second) = (hello.acknowledged + hello.waiting, Mean::default());
+        Self { stamp: hello.stamp, offered, offers_a_second, most_waiting: hello.waiting }
+    }
+
+    pub fn on_hello(&mut self, hello: &Hello) {
+        if hello.stamp > self.stamp {
+            let (time, offered) = (hello.stamp.since(self.stamp), hello.acknowledged + hello.waiting);
+            self.offers_a_second.fade(time);
+            self.offers_a_second.add(offered.beyond(self.offered) as f64, time.as_secs_f64());
+            (self.stamp, self.offered) = (hello.stamp, offered);
+            self.most_waiting = self.most_waiting.max(hello.waiting);
+        }
+    }
+
+    /// In inputs a second. A client whose buffer is full offers what is acknowledged, so its floor grows until it is not.
+    pub fn floor(&self) -> f64 {
+        CATCH_UP * self.offers_a_second.get() + self.most_waiting as f64 / DRAIN_WITHIN.as_secs_f64()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Pacer {
     paths: BTreeMap<MemberId, Path>,
@@ -62,8 +122,9 @@ pub(super) struct Pacer {
 struct Limit {
     rate: f64,
     growth: f64,
-    /// Delay that is tolerated beyond the usual.
-    allowance: Duration,
+    /// In inputs a second.
+    floor: f64,
+    input_bytes: Mean,
     next_batch: Time,
     round_ends: Time,
     /// Bytes run in this round.
@@ -105,56 +166,85 @@ impl Pacer {
         self.limit.is_some()
     }
 
-    /// When the next batch of a backlog may be run.
-    pub fn poll(&mut self, now: Time, has_backlog: bool) -> Time {
-        if !has_backlog {
+    /// When the next batch of a backlog may be run. `floor` is the sum of the backlogs' floors, if there are any.
+    pub fn poll(&mut self, now: Time, floor: Option<f64>) -> Time {
+        let Some(floor) = floor else {
             self.limit = None;
             return now;
-        }
+        };
         let first = Limit {
             rate: FIRST_RATE,
             growth: MOST_GROWTH,
-            allowance: Duration::ZERO,
+            floor,
+            input_bytes: Mean::default(),
             next_batch: now,
             round_ends: now + ROUND,
             used: 0,
         };
         let limit = self.limit.get_or_insert(first);
+        limit.floor = floor;
         if now >= limit.round_ends {
             let heard = self.paths.values().filter(|path| now.since(path.heard_at) < STALE);
-            let signal = heard.map(|path| path.signal(now, limit.allowance)).max();
+            let signal = heard.map(|path| path.signal(now)).max();
             limit.end_round(now, signal.unwrap_or(Signal::Unsure));
         }
         limit.next_batch
     }
 
-    pub fn batch_bytes(&self) -> usize {
-        self.limit.as_ref().map_or(usize::MAX, |limit| (limit.rate * BURST.as_secs_f64()) as usize)
+    /// A batch that is late makes up for that at the floor, or a host that is short of time would not keep to it.
+    pub fn batch_bytes(&self, now: Time) -> usize {
+        self.limit
+            .as_ref()
+            .map_or(usize::MAX, |limit| (limit.rate() * BURST.as_secs_f64() + limit.owed_bytes(now)) as usize)
     }
 
-    pub fn charge(&mut self, now: Time, bytes: usize) {
-        if let Some(limit) = &mut self.limit {
-            let lasts = Duration::from_secs_f64(bytes as f64 / limit.rate).min(LONGEST_PACING_GAP);
-            (limit.next_batch, limit.used) = (limit.next_batch.max(now) + lasts, limit.used + bytes);
+    /// A batch has so many of the backlogs' `inputs`, with so many `bytes`.
+    pub fn charge(&mut self, now: Time, (inputs, bytes): (usize, usize)) {
+        if let Some(limit) = self.limit.as_mut().filter(|_| inputs > 0) {
+            limit.input_bytes.add(bytes as f64, inputs as f64);
+            let owed = limit.owed_bytes(now);
+            limit.next_batch = match bytes as f64 - owed {
+                ahead if ahead >= 0.0 => {
+                    now + Duration::from_secs_f64(ahead / limit.rate()).min(LONGEST_PACING_GAP)
+                }
+                short => {
+                    Time::at(now.since(Time::ZERO).saturating_sub(limit.lateness(now).mul_f64(-short / owed)))
+                }
+            };
+            limit.used += bytes;
         }
     }
 }
 
 impl Limit {
+    fn floor_bytes(&self) -> f64 {
+        self.floor * self.input_bytes.get()
+    }
+
+    fn rate(&self) -> f64 {
+        self.rate.max(self.floor_bytes())
+    }
+
+    fn lateness(&self, now: Time) -> Duration {
+        now.since(self.next_batch).min(LONGEST_PACING_GAP)
+    }
+
+    fn owed_bytes(&self, now: Time) -> f64 {
+        self.floor_bytes() * self.lateness(now).as_secs_f64()
+    }
+
     fn end_round(&mut self, now: Time, signal: Signal) {
         // A rate that was not used has not been shown to fit.
         let was_used = self.used as f64 > self.rate * ROUND.as_secs_f64() / 3.0;
-        if signal != Signal::Clear && self.rate < 2.0 * LEAST_RATE {
-            self.allowance = MOST_ALLOWANCE.min(self.allowance + ALLOWANCE_STEP);
-        }
         match signal {
             Signal::Queue => (self.rate, self.growth) = ((self.rate * BACK_OFF).max(LEAST_RATE), 1.0),
             Signal::Clear if was_used => {
                 self.growth = MOST_GROWTH.min(self.growth + GROWTH_STEP);
-                self.rate *= self.growth;
+                self.rate = self.rate() * self.growth;
             }
             Signal::Clear | Signal::Unsure => {}
         }
+        self.input_bytes.fade(ROUND);
         (self.round_ends, self.used) = (now + ROUND, 0);
     }
 }
@@ -164,11 +254,11 @@ impl Path {
         let ([after, middle, before], (mean, count)) = (self.latest, self.jitter);
         let stands_out = middle.abs_diff(middle.clamp(before.min(after), before.max(after)));
         let count = JITTER_SAMPLES.min(count + 1);
-        self.jitter = ((mean * (count - 1) + stands_out.min(MOST_ALLOWANCE)) / count, count);
+        self.jitter = ((mean * (count - 1) + stands_out.min(MOST_JITTER)) / count, count);
     }
 
-    fn signal(&self, now: Time, allowance: Duration) -> Signal {
-        let allowance = allowance.max(MOST_ALLOWANCE.min(JITTER_WIDTH * self.jitter.0));
+    fn signal(&self, now: Time) -> Signal {
+        let allowance = MOST_JITTER.min(JITTER_WIDTH * self.jitter.0);
         let usual = self.least[0].min(self.least[1]) + allowance;
         let is_late = |sample: Duration| sample > usual + TOLERATED_QUEUE;
         let [newest, before, ..] = self.latest;
@@ -199,8 +289,8 @@ mod tests {
                 let delay = if now % 4500 == 0 { 0 } else { least + random % jitter };
                 pacer.on_round_trip(ms(now), member(follower), Duration::from_millis(7 + delay));
             }
-            if pacer.poll(ms(now), true) <= ms(now) {
-                pacer.charge(ms(now), pacer.batch_bytes().min(1 << 20));
+            if pacer.poll(ms(now), Some(0.0)) <= ms(now) {
+                pacer.charge(ms(now), (1, pacer.batch_bytes(ms(now)).min(1 << 20)));
             }
             rates.extend(pacer.limit.as_ref().map(|it| it.rate));
         }

@@ -49,15 +49,44 @@ fn a_backlog_is_soon_gone_where_there_is_room() {
     assert!(took < 500, "{took} ms");
 }
 
+/// The client offers 500 inputs a second, and 2,500 are waiting.
 #[test]
-fn a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does() {
+fn a_backlog_that_does_not_fit_is_held_to_its_floor_and_catches_up_once_it_does() {
     let mut stage = reopening(500);
-    stage.run(8000);
-    assert!(stage.backlog() > 2500);
+    stage.run(1000);
+    let before = stage.acknowledged;
+    stage.run(2000);
+    let a_second = (stage.acknowledged - before) / 2;
+    assert!((750..950).contains(&a_second), "{a_second} inputs a second");
     stage.link.as_mut().unwrap().bytes_per_ms = 300_000;
     let took = catch_up(&mut stage);
     println!("{took} ms");
     assert!(took < 4000, "{took} ms");
+}
+
+/// T2740. Each form is the delay between hosts at each millisecond, and none of them depends on what is sent.
+#[test]
+fn a_backlog_drains_whatever_delays_the_followers_reports() {
+    fn wander(ms: u64, period: u64, most: u64) -> u64 {
+        (ms % period).min(period - ms % period) * 2 * most / period
+    }
+    let forms: [(&str, fn(u64) -> u64); 6] = [
+        ("a quick wander", |ms| wander(ms, 700, 15)),
+        ("a slow wander", |ms| wander(ms, 2000, 40)),
+        ("a rise", |ms| ms / 250),
+        ("a step", |ms| if ms < 100 { 0 } else { 40 }),
+        ("a sawtooth", |ms| ms % 1000 / 25),
+        ("a square wave", |ms| if ms % 1500 < 100 { 0 } else { 30 }),
+    ];
+    for (form, lag) in forms {
+        let mut stage = reopening(300_000);
+        for ms in 0..9000 {
+            (stage.mesh.lag_at[1], stage.mesh.lag_at[2]) = (lag(ms), lag(ms + 300 * (ms / 300).min(1)));
+            stage.run(1);
+        }
+        assert!(stage.backlog() < 150, "{} inputs still wait after {form}", stage.backlog());
+        assert_eq!(stage.refusals.len(), 1, "{form}");
+    }
 }
 
 #[test]
