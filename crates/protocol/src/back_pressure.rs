@@ -2,8 +2,10 @@
 
 /// With this much input received and not yet run, a client is asked to wait.
 pub(crate) const CONGESTED_INPUT_BYTES: usize = 1 << 20;
+/// The most that a stream has on its way, each way.
+pub(crate) const MOST_IN_FLIGHT_BYTES: usize = 2 << 20;
 /// With this much, its further inputs are dropped. It is not told that they arrived, so it sends them again.
-pub(crate) const FULL_INPUT_BYTES: usize = 2 << 20;
+pub(crate) const FULL_INPUT_BYTES: usize = CONGESTED_INPUT_BYTES + MOST_IN_FLIGHT_BYTES;
 
 /// A client with more unconfirmed output than this takes congestion to be its own doing, and not an outage.
 pub(crate) const OWN_CONGESTION_BYTES: usize = 1 << 20;
@@ -21,10 +23,6 @@ pub(crate) const HOLD_TOTAL_BYTES: usize = 112 << 20;
 pub(crate) const TOTAL_LIMIT: usize = 128 << 20;
 
 const _: () = {
-    assert!(
-        CONGESTED_INPUT_BYTES < FULL_INPUT_BYTES,
-        "a client must be asked to wait before its inputs are dropped"
-    );
     assert!(
         OWN_CONGESTION_BYTES < HOLD_CLIENT_BYTES,
         "a client whose inputs are held must not see an outage"

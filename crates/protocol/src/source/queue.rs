@@ -82,11 +82,12 @@ impl Queue {
         self.urgent.retain(|event| !matches!(event, Event::Joined { .. }));
     }
 
-    /// Puts back an event that was taken and not run. Its kind has the turn back too.
+    /// Puts back an event that was taken and not run. Its kind and its client have the turn back too.
     pub fn push_front(&mut self, event: Event) {
         match event {
             Event::Input { client, payload } => {
                 self.is_inputs_turn = true;
+                self.served.sort_by_key(|&it| it != client);
                 self.inputs.entry(client).or_default().push_front(payload)
             }
             Event::JobDone(_) | Event::CallDone(_) => {
@@ -99,7 +100,6 @@ impl Queue {
 
     /// Puts the client ahead of all others.
     pub fn serve_next(&mut self, client: ClientId) {
-        self.served.sort_by_key(|&it| it != client);
         self.next = Some(client);
     }
 
@@ -165,6 +165,20 @@ mod tests {
             first
         });
         assert_eq!(Vec::from_iter(ran), [&result, &input, &result, &input, &result].map(Event::clone));
+    }
+
+    /// T1793.
+    #[test]
+    fn clients_take_turns_even_if_each_batch_runs_only_its_first_input() {
+        let input = |client| Event::Input { client: ClientId(client), payload: Bytes::new() };
+        let mut queue = Queue::default();
+        [1, 1, 2, 2].into_iter().chain([3; 20]).for_each(|client| queue.push_back(input(client)));
+        for client in [1, 2, 3].repeat(4) {
+            let batch = Vec::from_iter(std::iter::from_fn(|| queue.pop_front()));
+            assert_eq!(batch[0], input(client));
+            batch[1..].iter().rev().for_each(|it| queue.push_front(it.clone()));
+            queue.push_back(input(client));
+        }
     }
 
     /// O1670.

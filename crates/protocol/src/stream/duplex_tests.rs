@@ -4,6 +4,7 @@ use super::tests::at;
 use super::*;
 
 const HEADER_BYTES: usize = 80;
+static ZEROS: [u8; 64 << 10] = [0; _];
 
 /// One way of the link. Its queue never overflows.
 #[derive(Clone, Copy, Debug)]
@@ -65,10 +66,8 @@ impl End {
 
     fn poll(&mut self, ms: u64, way: Way, stamp: Option<Time>) {
         self.offered_bytes += way.bytes_a_second / 1000;
-        let (item, offered) = (vec![0; way.item_bytes], Seq((self.offered_bytes / way.item_bytes) as u64));
-        while let Some(run) =
-            self.outbound.next_run(at(ms), 1400, true, |n| (n <= offered).then_some(&item[..]))
-        {
+        let (item, offered) = (&ZEROS[..way.item_bytes], Seq((self.offered_bytes / way.item_bytes) as u64));
+        while let Some(run) = self.outbound.next_run(at(ms), 1400, true, |n| (n <= offered).then_some(item)) {
             self.send(ms, way, run, None);
         }
         if stamp.is_some() || at(ms) >= self.inbound.report_by() {
@@ -108,12 +107,16 @@ fn run(before: [Way; 2], after: [Way; 2]) -> Outcome {
     run_with(1, before, after)
 }
 
-/// The clients share the link.
 fn run_with(clients: u8, before: [Way; 2], after: [Way; 2]) -> Outcome {
+    run_changing(clients, |ms| if ms < 3000 { before } else { after })
+}
+
+/// The clients share the link.
+fn run_changing(clients: u8, ways_at: impl Fn(u64) -> [Way; 2]) -> Outcome {
     let mut pairs = Vec::from_iter((0..clients).map(|it| (End::new(&[it, 0]), End::new(&[it, 1]))));
     let (mut free_at_us, mut outcome) = ([0; 2], Outcome::default());
     for ms in 0..43_000 {
-        let [up, down] = if ms < 3000 { before } else { after };
+        let [up, down] = ways_at(ms);
         outcome.behind_ms = 0;
         for (client, source) in &mut pairs {
             [client.free_at_us, source.free_at_us] = free_at_us;
@@ -185,7 +188,6 @@ fn a_stream_that_needs_most_of_a_long_and_lossy_link_keeps_its_rate() {
 }
 
 #[test]
-#[should_panic(expected = "falls ever further behind")]
 fn a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate() {
     let way = Way { kbit: 1500, bytes_a_second: 120_000, ..IDLE };
     let outcome = run([Way { kbit: 800, ..way }, IDLE], [Way { delay_ms: 200, ..way }, IDLE]);
@@ -222,4 +224,62 @@ fn a_lossy_link_gets_no_longer_a_queue() {
             assert!(outcome.slowest_hello_ms < SLOWEST_HELLO_MS, "{ways:?}: {outcome:?}");
         }
     }
+}
+
+/// Each gives the delay at so many milliseconds after it began, if that is at most the second number.
+type Form = (&'static str, fn(u64, u64) -> u64);
+
+fn wander(ms: u64, period: u64, most: u64) -> u64 {
+    (ms % period).min(period - ms % period) * 2 * most / period
+}
+
+const FORMS: [Form; 8] = [
+    ("a step", |ms, most| most * ms.min(1)),
+    ("a quick rise", |ms, most| most * ms.min(3000) / 3000),
+    ("a slow rise", |ms, most| most * ms.min(15_000) / 15_000),
+    ("a quick wander", |ms, most| wander(ms, 2000, most)),
+    ("a slow wander", |ms, most| wander(ms, 12_000, most)),
+    ("a sawtooth", |ms, most| ms % 5000 * most / 5000),
+    ("a square wave", |ms, most| ms / 2500 % 2 * most),
+    // A process that is stopped for all but 20 ms of each period.
+    ("stutter", |ms, most| most.saturating_sub(ms % (most + 20))),
+];
+
+/// The form's delay is shared between the ways up and down in these parts.
+fn meet((_, delay): Form, most_ms: u64, parts: [u64; 2], ways: [Way; 2]) -> Outcome {
+    run_changing(1, |ms| {
+        let more = ms.checked_sub(3000).map_or(0, |ms| delay(ms, most_ms));
+        [0, 1].map(|it| Way { delay_ms: ways[it].delay_ms + more * parts[it] / 2, ..ways[it] })
+    })
+}
+
+/// T2742 and T2744. The rates are those of a small stream, of the reference load, and of four times its video.
+#[test]
+fn no_form_of_delay_starves_a_stream_on_a_wide_link() {
+    for (kbit, bytes_a_second) in [(100_000, 300_000), (100_000, 880_000), (2_500_000, 2_700_000)] {
+        for (form, parts) in FORMS.into_iter().zip([[1, 1], [2, 0], [0, 2]].repeat(3)) {
+            let way = Way { kbit, bytes_a_second, jitter_ms: 20, ..IDLE };
+            let outcome = meet(form, 400, parts, [way, IDLE]);
+            assert!(outcome.most_behind_ms < 2000, "{} on {way:?}: {outcome:?}", form.0);
+        }
+    }
+}
+
+/// T2742.
+#[test]
+fn nor_does_a_gradual_rise_on_a_link_that_it_mostly_needs() {
+    for (kbit, bytes_a_second) in [(1000, 60_000), (4000, 300_000), (10_000, 600_000)] {
+        for form in FORMS.into_iter().filter(|(name, _)| name.ends_with("rise")) {
+            let outcome = meet(form, 400, [1, 1], [Way { kbit, bytes_a_second, ..IDLE }, IDLE]);
+            assert!(outcome.most_behind_ms < 2000, "{} on {kbit} kbit/s: {outcome:?}", form.0);
+        }
+    }
+}
+
+/// T15. Delay that changes within a round trip passes for the stream's own queue, and the link is too narrow to rule that out.
+#[test]
+#[should_panic(expected = "falls ever further behind")]
+fn nor_does_a_stutter_on_such_a_link() {
+    let outcome = meet(FORMS[7], 400, [1, 1], [Way { kbit: 4000, jitter_ms: 20, ..EVEN }, IDLE]);
+    assert!(outcome.behind_ms < 2000, "it falls ever further behind: {outcome:?}");
 }

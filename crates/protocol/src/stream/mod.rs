@@ -8,10 +8,10 @@
 //! repeats the last one in each report. A repeat of any item raises it too, and counts as lost only if a report with
 //! that number or a later one still has the hole.
 //!
-//! At most 4,096 items are in flight, and as many bytes as the link has been seen to carry in the path's round trip
-//! plus 100 ms, or in two if that is over 200 ms: at least 12 KiB, and at most 256 KiB. What has arrived after a hole
-//! counts only towards the most. A sender that is held back by long round trips measures the path again, with a probe
-//! that it sends once all its items have arrived. On a link of under about 2 Mbit/s it does so only from 300 ms on.
+//! At most 8,192 items are in flight, and as many bytes as the link has been seen to carry in the path's round trip
+//! plus 100 ms, or plus up to 300 ms if that is over 200: from 4 to 256 KiB, or up to 2 MiB if the path needs that. What has
+//! arrived after a hole counts only towards the most. A sender that is held back by long round trips measures the path
+//! again, with a probe that it sends once all its items have arrived.
 //! Each repeat of an item of 16 KiB or more halves the most for a while, down to 64 KiB.
 
 #[cfg(test)]
@@ -28,14 +28,15 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::path::{PathDelay, Restraint};
-use self::window::{InFlight, MOST_BYTES, SendWindow};
+use self::window::{InFlight, SendWindow, Train};
+use crate::back_pressure::MOST_IN_FLIGHT_BYTES;
 use crate::wire::Received;
 use crate::{Seq, Time};
 
 /// A longer item takes several packets. It may be slow only because the link is, and sending it again would then make
 /// that worse. So it is repeated only once the receiver has said that it lacks it.
 const PACKET_BYTES: usize = 1500;
-const WINDOW_ITEMS: u64 = 4096;
+const WINDOW_ITEMS: u64 = 8192;
 /// A sender repairs only so many in each round trip, so it must cover what a long and lossy path loses in one.
 const HOLES_REPORTED: usize = 16;
 /// About what the encoding adds to each item.
@@ -96,7 +97,10 @@ impl Inbound {
                     self.through = self.through.next();
                     deliver(self.through, item);
                 }
-            } else if number > self.through && number <= horizon && self.early_bytes < 2 * MOST_BYTES {
+            } else if number > self.through
+                && number <= horizon
+                && self.early_bytes < 2 * MOST_IN_FLIGHT_BYTES
+            {
                 self.early_bytes += item.len();
                 self.early_bytes -= self.early.insert(number, item).map_or(0, |repeat| repeat.len());
             }
@@ -159,6 +163,10 @@ struct Flight {
 }
 
 impl Flight {
+    fn can_be_timed(&self) -> bool {
+        !self.repeated && !self.is_inherited
+    }
+
     fn is_one_packet(&self) -> bool {
         self.bytes <= PACKET_BYTES
     }
@@ -279,9 +287,7 @@ impl Outbound {
 
     fn on_arrived(&mut self, now: Time, count: usize) {
         let (mut newest, mut has_repair, restraint) = (None, false, self.restraint());
-        // One report covers what arrived within its delay, counted from the end of the first item.
-        let together = self.flights.range(..count).skip(1).filter(|it| !it.is_early && !it.repeated);
-        self.path.on_carried(together.map(|flight| flight.bytes).sum(), REPORT_DELAY);
+        let mut train = Train::default();
         for flight in self.flights.drain(..count) {
             (self.bytes, self.timer_from) = (self.bytes - flight.bytes, now);
             has_repair |= flight.repeated;
@@ -290,16 +296,19 @@ impl Outbound {
             }
             if flight.is_early {
                 self.early_bytes -= flight.bytes;
-            } else if !flight.repeated {
+            } else if flight.can_be_timed() {
+                train.add(flight.sent, flight.bytes);
                 newest = Some(flight);
             }
         }
-        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, restraint, has_repair));
+        if let Some(flight) = newest {
+            self.on_round_trip(now, (flight, train), restraint, has_repair);
+        }
     }
 
     /// Whatever comes before the end of the last hole, and is in none, has arrived.
     fn on_arrived_early(&mut self, now: Time, holes: &[Range<Seq>]) {
-        let (mut newest, restraint) = (None, self.restraint());
+        let (mut newest, mut train, restraint) = (None, Train::default(), self.restraint());
         let end = holes.last().map_or(Seq(0), |hole| hole.end).min(self.next_unsent());
         self.reported = self.reported.max(self.through);
         while self.reported.next() < end {
@@ -307,26 +316,36 @@ impl Outbound {
             self.reported = self.reported.next();
             if !holes.iter().any(|hole| hole.contains(&self.reported)) {
                 (flight.is_early, self.early_bytes) = (true, self.early_bytes + flight.bytes);
-                newest = Some(*flight).filter(|it| !it.repeated).or(newest);
+                if flight.can_be_timed() {
+                    train.add(flight.sent, flight.bytes);
+                    newest = Some(*flight);
+                }
             }
         }
         // With more holes than a report names, an item may have arrived long before.
         let is_cut_short = holes.last().is_some_and(|hole| !hole.is_empty());
-        newest.into_iter().for_each(|flight| self.on_round_trip(now, flight, restraint, is_cut_short));
+        if let Some(flight) = newest {
+            self.on_round_trip(now, (flight, train), restraint, is_cut_short);
+        }
     }
 
-    fn on_round_trip(&mut self, now: Time, flight: Flight, restraint: Restraint, followed_a_repair: bool) {
-        if flight.is_inherited {
-            return;
-        }
+    fn on_round_trip(
+        &mut self,
+        now: Time,
+        (flight, train): (Flight, Train),
+        restraint: Restraint,
+        followed_a_repair: bool,
+    ) {
         let took = now.since(flight.sent);
-        self.path.on_carried(flight.in_flight.bytes, took.max(flight.in_flight.span).max(REPORT_DELAY));
-        // On a very long path the timer repeats something in each round trip, so the window never shrinks to the least.
-        let is_stuck = followed_a_repair && restraint == Restraint::HeldBack;
-        let restraint = if is_stuck { Restraint::Starved } else { restraint };
         // The window must cover the time for which items are held. But that comes and goes, so it is no part of the path.
         self.path.on_round_trip(now, took.saturating_sub(flight.held), restraint);
-        self.window.on_round_trip(flight.in_flight, took, self.path.get() + flight.held, followed_a_repair);
+        self.window.on_round_trip(
+            now,
+            (flight.in_flight, train),
+            took,
+            self.path.get() + flight.held,
+            followed_a_repair,
+        );
         if !followed_a_repair {
             self.round_trip = (self.round_trip * 7 + took.min(10 * FIRST_ROUND_TRIP)) / 8;
         }
@@ -401,9 +420,6 @@ impl Outbound {
                 let oldest = self.flights.get(self.reported.beyond(self.through) as usize);
                 let span = oldest.map_or(Duration::ZERO, |oldest| now.since(oldest.first_sent));
                 let (in_flight, probe) = (InFlight { bytes: self.bytes - self.early_bytes, span }, None);
-                if span <= REPORT_DELAY {
-                    self.path.on_sent_at_once(in_flight.bytes);
-                }
                 self.flights.push_back(Flight {
                     first_sent: now,
                     sent: now,

@@ -1,33 +1,29 @@
 //! The part of a round trip that sending less would not shorten.
 //!
 //! To a sender, a longer path looks like its own queue. So it lets all its items arrive, and times a probe that has
-//! nothing ahead of it. That probe still waits in other streams' queues, also on the way back, and if each stream took
-//! those for its path, each would allow for the others' without end. So the delay rises in only two cases:
+//! nothing ahead of it, as BBR does. That probe still waits in other streams' queues, also on the way back, and if each
+//! stream took those for its path, each would allow for the others' without end. So the delay rises in only two cases:
 //!
-//! - A stream that had room to spare is held back by a round trip that is already late.
-//! - A stream has been left with the least window, and has long seen only late round trips. Any other that keeps a queue
-//!   drains it more often than that.
+//! - The delay came to a stream that had room to spare, and no probe since has found a queue of the stream's own.
+//! - A stream has long been left with the least window, and has no queue of its own even then. Any other stream that
+//!   allows for a longer path than there is drains more often than that, and so finds it out.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use super::REPORT_DELAY;
 use crate::Time;
 
 /// A round trip that is longer than the path's by this much has met a queue, or the path has changed.
 const LATE: Duration = Duration::from_millis(50);
 /// A stream that its window has not held back for this long has room to spare.
 const CALM: Duration = Duration::from_secs(1);
-/// If the probe is faster than the items before it by more than this, they had a queue of their own.
+/// If the probe is faster than the item before it by more than this, that had a queue of the stream's own ahead of it.
 const OWN_QUEUE: Duration = Duration::from_millis(15);
-/// A stream drains after this many late round trips, or the second if it is starved. That idles its link for one.
+/// A stream that may be causing the delay drains after this many late round trips, or the second if it is starved. That
+/// idles its link for one.
 const DRAIN_AFTER: u32 = 8;
 const STARVED_AFTER: u32 = 12;
-
-/// A link is narrow if a burst of the first size has not shown it to carry the second in bytes a second.
-const BURST_BYTES: usize = 8 << 10;
-const WIDE_RATE: f64 = 280e3;
-/// The least windows of both ways cannot explain this round trip, and it makes hellos late whatever the stream does.
-const BEYOND_ANY_QUEUE: Duration = Duration::from_millis(300);
 
 /// What its window was doing to a stream when a report came.
 #[derive(Clone, Copy, PartialEq)]
@@ -40,9 +36,7 @@ pub(super) enum Restraint {
 
 #[derive(Clone, Copy, Debug)]
 struct Measurement {
-    /// The delay may rise only if the probe takes at least this long.
-    rises_from: Duration,
-    most: Duration,
+    is_starved: bool,
     /// The probe's number and when it was sent, once all items have arrived.
     probe: Option<(u32, Time)>,
 }
@@ -51,11 +45,12 @@ struct Measurement {
 pub(super) struct PathDelay {
     delay: Duration,
     shortest_ever: Duration,
-    /// Since when every round trip has been late, and the shortest of them.
-    late: Option<(Time, Duration)>,
+    latest: Duration,
+    /// Since when every round trip has been late.
+    late_since: Option<Time>,
     calm_from: Time,
-    has_burst: bool,
-    is_wide: bool,
+    /// As far as the stream knows, it has no part in the delay.
+    is_blameless: bool,
     measurement: Option<Measurement>,
 }
 
@@ -65,10 +60,10 @@ impl PathDelay {
         Self {
             delay: unknown,
             shortest_ever: unknown,
-            late: None,
+            latest: unknown,
+            late_since: None,
             calm_from: Time::ZERO,
-            has_burst: false,
-            is_wide: false,
+            is_blameless: false,
             measurement: None,
         }
     }
@@ -77,38 +72,27 @@ impl PathDelay {
         self.delay
     }
 
-    pub fn on_carried(&mut self, bytes: usize, within: Duration) {
-        self.is_wide |= bytes as f64 > WIDE_RATE * within.as_secs_f64();
-    }
-
-    pub fn on_sent_at_once(&mut self, bytes: usize) {
-        self.has_burst |= bytes >= BURST_BYTES;
-    }
-
     pub fn on_round_trip(&mut self, now: Time, took: Duration, restraint: Restraint) {
         (self.delay, self.shortest_ever) = (self.delay.min(took), self.shortest_ever.min(took));
-        let (since, shortest) =
-            self.late.map_or((now, took), |(since, shortest)| (since, shortest.min(took)));
-        self.late = (took > self.delay + LATE).then_some((since, shortest));
+        self.latest = took;
+        self.late_since = (took > self.delay + LATE).then(|| self.late_since.unwrap_or(now));
         if restraint == Restraint::None {
             return;
         }
-        let was_calm = now >= std::mem::replace(&mut self.calm_from, now + CALM + took);
-        // On a narrow link the other way's least window passes for a path, and the bunch of items after a drain delays hellos.
-        let has_risen = self.delay > self.shortest_ever + LATE;
-        if self.has_burst && !self.is_wide && !has_risen && shortest < BEYOND_ANY_QUEUE {
-            return;
+        if now >= std::mem::replace(&mut self.calm_from, now + CALM + took) {
+            self.is_blameless = self.late_since.is_some();
         }
-        let is_late_for = |round_trips| self.late.is_some() && now >= since + took * round_trips;
-        // What has been late for long may still be another's queue, so less is allowed on top of it.
-        let cautious = shortest.saturating_sub(LATE);
-        let (rises_from, most) = match restraint {
-            _ if was_calm && self.late.is_some() => (self.delay + LATE, Duration::MAX),
-            Restraint::Starved if is_late_for(STARVED_AFTER) => (took.saturating_sub(OWN_QUEUE), cautious),
-            Restraint::HeldBack if is_late_for(DRAIN_AFTER) => (Duration::MAX, cautious),
-            _ => return,
+        let is_starved = restraint == Restraint::Starved;
+        let round_trips = match () {
+            () if self.is_blameless => 1,
+            () if is_starved => STARVED_AFTER,
+            () if self.delay > self.shortest_ever + LATE / 2 => DRAIN_AFTER,
+            // A probe could neither raise the delay nor lower it.
+            () => return,
         };
-        self.measurement.get_or_insert(Measurement { rises_from, most, probe: None });
+        if self.late_since.is_some_and(|since| now >= since + took * round_trips) {
+            self.measurement.get_or_insert(Measurement { is_starved, probe: None });
+        }
     }
 
     /// No new item may be sent until all have arrived, and the probe has gone.
@@ -129,14 +113,23 @@ impl PathDelay {
         }
     }
 
-    /// `last` is the number of the last probe that was sent. If the path has become longer, returns its old and new delay.
+    /// `last` is the number of the last probe that was sent. If the path has become longer, and the stream may at once go
+    /// back to its rate, returns the old and new delay.
     pub fn on_report(&mut self, now: Time, answered: u32, last: u32) -> Option<(Duration, Duration)> {
-        let Measurement { rises_from, most, probe } = self.measurement?;
+        let Measurement { is_starved, probe } = self.measurement?;
         let took = now.since(probe.filter(|&(number, _)| (number..=last).contains(&answered))?.1);
-        (self.measurement, self.late) = (None, None);
+        (self.measurement, self.late_since) = (None, None);
+        let (before, was_blameless, had_queue) =
+            (self.delay, self.is_blameless, self.latest > took + OWN_QUEUE);
+        self.is_blameless &= !had_queue;
         // An item also takes time to be put on the link. The next one shows how much, which is at most the shortest ever.
-        let (before, measured) = (self.delay, most.min(took + self.shortest_ever));
-        self.delay = if took >= rises_from { measured } else { measured.min(before) };
-        Some((before, took.min(self.delay))).filter(|(before, after)| after > before)
+        self.delay = before.min(took + self.shortest_ever);
+        if was_blameless {
+            self.delay = self.delay.max(took + REPORT_DELAY);
+        } else if is_starved && !had_queue {
+            // What has been late for long may still be another's queue, so less is allowed on top of it.
+            self.delay = self.delay.max(took.saturating_sub(LATE));
+        }
+        Some((before, self.delay)).filter(|_| was_blameless && self.delay > before)
     }
 }
