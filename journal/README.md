@@ -76,6 +76,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Reopening after a lost majority](recovery.md) | Survivors keep their copies, and one copy of every session is loaded first |
 | [Repairing a crew sooner](repair.md) | A silent host is invited again and again, and taken back as soon as it accepts |
 | [A reopened client's backlog](pacing-a-backlog.md) | It runs at a rate that the source adjusts by its followers' delay |
+| [A backlog always drains](a-backlog-always-drains.md) | The pacer and the window each have a floor that no delay lowers: what the client offers, and what the link carries in 30 ms |
 | [Leaving a source that limps](leaving-a-limping-source.md) | It hands over once its avoidable waits add up, measured against a follower's worst |
 | [More than one process on a host](cells.md) | Sessions are divided into cells, each a whole cluster under the same sky |
 | [Catching up by lines](catching-up-by-lines.md) | The donor compares its memory with the base that it sent, and sends the 16-byte lines that differ |

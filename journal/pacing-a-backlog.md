@@ -1,6 +1,7 @@
 # Pacing a reopened client's backlog
 
 The inputs that a client collected while it was refused are run at a rate that the source adjusts by delay. It grows while followers' reports come back promptly, and falls when they show a queue.
+[A floor](a-backlog-always-drains.md) has since replaced the tolerance that grew at the least rate.
 
 ## The problem
 

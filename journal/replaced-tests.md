@@ -372,3 +372,8 @@ So it failed whenever collections were quick, as in two runs of CI that allowed 
 
 The control now also times the filling. It has its old input, share and demand if that time fits in the limit with a quarter to spare, and otherwise the bug's own share of 0.4. **On such a machine it tests nothing that the bug's case does not.**
 Another model judged the old control wrong, and a first replacement, whose frames had no cycle, weaker. It asked for a limit that is set against the filling too, and has not seen this one. A share of 0.15 showed [O3261](bugs/o3261-second-try-fails-between-two-rules.md).
+
+## A backlog that does not fit its link
+
+`a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).
+`…_is_held_to_its_floor_and_catches_up_once_it_does` has the same link. It demands 750 to 950 inputs a second of a client that offers 500, so it fails without the floor and without the pacer. Its limit on catching up is unchanged, but the backlog is by then smaller. No other model has checked it yet.

@@ -1,5 +1,13 @@
 Partly fixed. **T15: a client falls ever further behind once its path's delay has risen by over 100 ms.** Nothing is lost. [T12's fix](t12-refused-behind-a-long-queue.md) brought this in.
-It is fixed for a rise of any size on a link of over about 2 Mbit/s, unless that is full the other way, or is long and lossy and the items are large.
+It is fixed on wide links, and for most steps and gradual rises on narrow ones. [The present window](../a-backlog-always-drains.md) has replaced the rule for narrow links and the least window of 12 KiB that this page describes.
+
+## What is left
+These are from virtual time, with up to 400 ms more delay.
+
+- A stream that needs half or more of a link of 1 to 10 Mbit/s fell over 3 s behind in 48 of 384 runs, where it did in 122. In 38 of them the delay stuttered, or swung every 2 s. `nor_does_a_stutter_on_such_a_link` is expected to fail.
+- A stream of 2.7 MB a second falls behind with 2% of loss and a round trip of 400 ms. By reading, it loses more in each round trip than the 16 holes that a report names.
+
+Left to try: reports that carry the receiver's clock, and [a drain of both ways at once](../a-backlog-always-drains.md#what-failed).
 
 ## How it showed
 Found by a tester of that fix. A client sent 4,000 inputs a second, and 60 ms of delay were then added each way. It was 33,000 inputs behind after 12 s, where the build before stayed about 520 behind.
@@ -44,7 +52,7 @@ These figures are from virtual time.
 
 ## Tests
 In `stream/duplex_tests.rs`, `a_stream_keeps_its_rate_when_its_path_becomes_longer` and `so_does_one_that_had_a_backlog_at_the_time` fail without the fix. The first replaces a test of the same name, which drove the window alone and stopped at 170 ms. Like that one, it allows no lasting shortfall.
-`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` is expected to fail.
+`no_stream_takes_anothers_queue_for_its_path` has the cases that ruled out the last two attempts. `a_stream_that_needs_most_of_a_narrow_link_keeps_its_rate` now passes.
 `nor_on_a_link_that_the_least_windows_fill` fails without the rule for narrow links. It stops at 750 kbit/s: at 900 a hello takes 252 ms even so.
 
 On real hosts, `by_140_ms` and `by_220_ms` in `audit/cases/run T15` keep up. The second always fell behind before, and it decides CI. `moves_on_a_long_path` is expected to fail. It makes up to 30 moves, and failed at the first in five runs of five.

@@ -1,8 +1,10 @@
-Open. **T2744: a client can have only 256 KiB in flight, so video falls ever further behind on a long path.** The `video` profile of `fleet.toml`, 2.7 MB a second, was 3.4 s behind after 15 s on a path of 110 ms and 2.5 Gbit/s, with no refusal. It kept up at 76 ms.
+Fixed. **T2744: a client can have only 256 KiB in flight, so video falls ever further behind on a long path.** The `video` profile of `fleet.toml`, 2.7 MB a second, was 3.4 s behind after 15 s on a path of 110 ms and 2.5 Gbit/s, with no refusal. It kept up at 76 ms.
 
 - **Trigger.** A long path, and no fault.
 - **Cause.** `MOST_BYTES` in `stream/window.rs`.
-- **Suggested fix.** Let the window grow to some MiB on a wide link, and pace the burst after an outage.
+- **Fix.** A stream may have 2 MiB and 8,192 items in flight, but over 256 KiB only as far as twice what its path holds. A new stream starts with at most 256 KiB, so the burst after an outage is as it was.
+- **Cost.** A source may queue 3 MiB of a client's inputs in place of 2, and a receiver may keep 4 MiB behind a hole in place of 0.5. An earlier build drops what is beyond its own limits, and is sent that again.
+- **Tests.** The case below, and `no_form_of_delay_starves_a_stream_on_a_wide_link`.
 
 Found by a model, on real processes at `58693543`.
 
