@@ -215,6 +215,13 @@ fn nor_on_a_link_that_the_least_windows_fill() {
     }
 }
 
+/// T12. It is offered twice what it carries, so it would be 21.5 s behind at the end if it had the whole link.
+#[test]
+fn repeats_do_not_fill_a_link_that_is_slower_than_their_timer() {
+    let outcome = run([full(100), IDLE], [full(100), IDLE]);
+    assert!(outcome.behind_ms < 27_000 && outcome.slowest_hello_ms < 1000, "{outcome:?}");
+}
+
 #[test]
 fn a_lossy_link_gets_no_longer_a_queue() {
     for kbit in [1000, 2000, 5000] {

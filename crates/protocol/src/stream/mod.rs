@@ -4,7 +4,8 @@
 //! gates every retransmission and a stream carries on from one host to the next.
 //!
 //! A sender repairs holes at once, and repeats its oldest item on a timer. An item of over 1,500 bytes may only be
-//! slow, so for that the timer raises `probe` and sends no payload. The receiver answers a new `probe` at once, and
+//! slow, and so may any after two such repeats, so then the timer raises `probe` and sends no payload.
+//! The receiver answers a new `probe` at once, and
 //! repeats the last one in each report. A repeat of any item raises it too, and counts as lost only if a report with
 //! that number or a later one still has the hole.
 //!
@@ -43,6 +44,8 @@ const HOLES_REPORTED: usize = 16;
 const ITEM_OVERHEAD: usize = 2;
 /// How long a report of progress may wait for another message to carry it.
 const REPORT_DELAY: Duration = Duration::from_millis(10);
+/// A link that is slower than the timer would be filled with repeats, and an item that is repeated cannot be timed.
+const BLIND_REPEATS: u32 = 2;
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(15);
 
 /// The receiving end: puts items in order and drops repeats.
@@ -193,6 +196,8 @@ pub(crate) struct Outbound {
     round_trip: Duration,
     /// When items last arrived, or the timer last ran out.
     timer_from: Time,
+    /// How often it has run out since an item was last timed.
+    timeouts: u32,
     probe: u32,
 }
 
@@ -213,6 +218,7 @@ impl Outbound {
             inherited: through,
             round_trip: FIRST_ROUND_TRIP,
             timer_from: Time::ZERO,
+            timeouts: 0,
             probe: 0,
         }
     }
@@ -346,6 +352,7 @@ impl Outbound {
             self.path.get() + flight.held,
             followed_a_repair,
         );
+        self.timeouts = 0;
         if !followed_a_repair {
             self.round_trip = (self.round_trip * 7 + took.min(10 * FIRST_ROUND_TRIP)) / 8;
         }
@@ -373,12 +380,12 @@ impl Outbound {
     }
 
     /// Repeats the oldest item, and the last so that the receiver learns of every hole between them. Returns whether
-    /// either is too long for that, so that a probe must ask.
+    /// a probe must ask instead.
     fn on_timeout(&mut self, now: Time) -> bool {
-        self.timer_from = now;
+        (self.timer_from, self.timeouts) = (now, self.timeouts.saturating_add(1));
         let mut must_ask = false;
         for offset in [0, self.flights.len() - 1] {
-            if self.flights[offset].is_one_packet() {
+            if self.flights[offset].is_one_packet() && self.timeouts <= BLIND_REPEATS {
                 self.lost.insert(self.through.next() + offset as u64);
             } else {
                 must_ask = true;
