@@ -2,7 +2,7 @@
 
 We ran the customer's fleet once, on 216 machines, after smaller runs that tried each new part of the lab. It served all 2.46 billion inputs safely, and missed the limits on the pause, on catching up and on refusals.
 
-[The results](../docs/results/fleet/README.md) have the figures and the command, and [the list of runs](past-runs.md#the-way-to-600-sessions) has the smaller ones. This entry says why the limits were missed, and what ten times the load would need.
+[The results](fleet-600-figures.md) have the figures and the command, and [the list of runs](past-runs.md#the-way-to-600-sessions) has the smaller ones. This entry says why the limits were missed, and what ten times the load would need.
 
 ## How we got there
 

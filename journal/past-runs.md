@@ -1,6 +1,6 @@
 # Past runs
 
-Every whole run up to `a591bfb`, failed ones too. [docs/results](../docs/results/README.md) has the latest of each scenario.
+Every whole run up to `a591bfb`, failed ones too. [docs/results](../docs/results/README.md) has the recent ones.
 
 Each row is one run of
 
@@ -18,6 +18,27 @@ All machines were virtual, and on each, all hosts shared one disk.
 | A | 32 Intel cores, with a disk that syncs in 0.1 ms because [it seems to be only a cache](a-scrapyard.md#options). A development machine: nothing else was built or run, but files were written |
 | B | 32 AMD EPYC cores and a slower disk, with nothing else of ours on it |
 | C | 8 cores, with nothing else of ours on it. These differ a good deal from one to the next |
+
+## Last run on much older code
+
+These are the latest runs of their scenarios, but for `farm`, which has none later with plain clients. The columns are those of [the page of results](../docs/results/README.md#one-machine).
+
+| Scenario | Commit | On | Planned handovers | Pause p50, p95 | Control p95 | Above the floor p50, p99.9 | Cost | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `farm`, `--duration 90s --seed 41802 --set stations.plain_share=1` | `af7a7e7` | B | 21 | 10.8, **12.8** | 7.0 | **9.63**, 16.2 | 123 | Fails |
+| `crowded` | `d226bc2` | A | 127 | 5.3, 9.3 | 8.5 | 2.28, 7.3 | 173 | Passes |
+| `dense`, `--duration 130s --seed 52102` | `eaeac12` | B | 71 | 17.0, **16,416** | 920 | **55**, **33,948** | 95 | Fails, with **33 refusals** and 27 late catch-ups |
+| `uneven`, `--duration 90s --seed 52103` | `eaeac12` | B | 32 | 69.6, **5,872** | 975 | **692**, **67,437** | 90 | Fails, with **23 refusals** and 17 late catch-ups |
+| `lossy` | `17e19f5` | B | 129 | 6.8, 14.1 | 14.6 | 6.05, 17.6 | 184 | Passes, judged against the control |
+| `slow-sky` | `17e19f5` | B | 100 | 12.0, **183** | 102 | **5.91**, **16,523** | 302 | Fails, also on 25 catch-ups and two sessions that moved too often |
+| `all-too-slow` | `d226bc2` | A | 0 | | 7.2 | 1.75, 4.8 | 133 | Passes |
+| `short-notice` | `d226bc2` | A | 5 | 4.5, 5.5 | 8.2 | 1.77, 6.5 | 245 | Passes |
+| `crossing`, `--duration 540s` | `17e19f5` | B | 69 | 8.5, **15.6** | 12.6 | 2.56, 12.0 | 116 | Fails |
+| `overload` | `17e19f5` | B | 300 | 7.4, **56.9** | 16.9 | 2.94, **143** | 312 | Fails, also on five catch-ups. Overload was contained |
+| `long-haul-ageing` | `b10b69a` | C | 1,320 | 5.7, 8.9 | 7.8 | 2.36, 8.4 | 187 | Fails: [link bytes grew by **19%**](long-haul.md) |
+
+`slow-sky`'s hosts have been calibrated differently since. The farm's row is from the undisturbed pair with the longer pause, of [three](what-stations-cost.md).
+`dense` and `uneven` failed the check of a complete record more often than being too short explains, and the reasons were not kept.
 
 ## Replaced on the page of results
 
@@ -331,7 +352,7 @@ of `baseline` paused 7.1 to 8.8 ms at `82c6ca8`, and 6.0 to 7.9 at `18ad9f3`.
 
 ### The way to 600 sessions
 
-[The run of 600](../docs/results/fleet/README.md) has its own page. These are all the runs that led to it, in order, on machines of kind C. Trial runs before `5eb08ff` left no record. All but the first had `--set lab.release_mib_s=8`.
+[The run of 600](fleet-600-figures.md) has its own page. These are all the runs that led to it, in order, on machines of kind C. Trial runs before `5eb08ff` left no record. All but the first had `--set lab.release_mib_s=8`.
 **Each one that was judged served every input in its record, broke no safety promise, and failed on the pause and on median latency.** Times are in ms, and "withheld" is the p95 of the cores' time that the hypervisor kept.
 
 | Scenario | Commit | Machines, and of those the ground | Withheld | Pause p50, p95 | Switch p95 | Control p95 | Bare path p95, idle and loaded | Cost | Notes |
@@ -342,7 +363,7 @@ of `baseline` paused 7.1 to 8.8 ms at `82c6ca8`, and 6.0 to 7.9 at `18ad9f3`.
 | `fleet` with 8 MiB and 80 inputs a second, 75 s, and only an early drain | `5c34578` | 200 labs on 50, 19 | 56% | 36.5, **355** | 133 | 169 | 21.6, 52.8 | | A rehearsal of the start. No refusal. **Machines fell silent** unarranged |
 | `fleet-150`, 8 min | `5c34578` | 50, 5 | | | | | | | **Did not start**: 17 labs called the last run's first lab, and gave up |
 | `fleet-150`, 310 s, no outages | `5c34578` | 50, 6 | 38% | 18.5, **121** | 121 | 62.0 | 19.3, 26.4 | | **Three machines were lost** before their results were fetched, with a sixth of the sessions. Of the rest none was refused, and **20 successors were late** |
-| [`fleet`](../docs/results/fleet/README.md) | `ff89907` | 216, 26 | 36% | 15.0, **51.1** | 35.6 | 43.4 | 31.0, 33.6 | 108 | **4 refusals and 96 late successors**. At most 0.57 s |
+| [`fleet`](fleet-600-figures.md) | `ff89907` | 216, 26 | 36% | 15.0, **51.1** | 35.6 | 43.4 | 31.0, 33.6 | 108 | **4 refusals and 96 late successors**. At most 0.57 s |
 
 ### Earlier runs
 

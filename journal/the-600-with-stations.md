@@ -44,7 +44,7 @@ So the disk costs the median a few milliseconds, and is not the tail. Nor is pag
 
 **Question.** The first had a sky twice as fast as the 600 would, so twice the bases, and lacked early notes. Do 4 sessions pause for under 10 ms with the real sky and the newest code, on other machines? If not, do 2?
 
-**No.** [Five machines](../docs/results/one-cell/README.md) paused for 13 to 39 ms at p95. Of 30 handovers with 4 sessions, 16 paused for 10 ms or less, and of 9 with 2 sessions, 6 did.
+**No.** [Five machines](one-cell/README.md) paused for 13 to 39 ms at p95. Of 30 handovers with 4 sessions, 16 paused for 10 ms or less, and of 9 with 2 sessions, 6 did.
 
 ### Why
 

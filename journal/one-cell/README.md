@@ -1,6 +1,6 @@
 # One cell on a machine of 8 cores
 
-This is what one machine would run if the 600 sessions had [one cell for each machine](../../fleet.md). **No machine paused for under 10 ms at p95, so the 600 have not been run in that layout.**
+This is what one machine would run if the 600 sessions had [one cell for each machine](../../docs/fleet.md). **No machine paused for under 10 ms at p95, so the 600 have not been run in that layout.**
 
 Five virtual machines, each with 8 cores, 32 GiB and one disk, ran `21bd1398` for six minutes:
 
@@ -17,4 +17,4 @@ Every input was served, with no refusal and no late successor. Times are in ms. 
 | [97203](seed-97203.json) | 2 | 7% | 5 | 6.9, **13.3** | 31.8 | 2.3, 18.3 | **3.3** | 217 |
 | [97204](seed-97204.json) | 2 | 14% | 4 | 4.0, **16.1** | 75.8 | 39.8, 43.0 | 2.6 | 185 |
 
-The bare path has none of Statite's code, and under load was itself over 10 ms on four of the five. [The journal](../../../journal/the-600-with-stations.md) has the causes, and runs of 6 and 8 sessions.
+The bare path has none of Statite's code, and under load was itself over 10 ms on four of the five. [The journal](../the-600-with-stations.md) has the causes, and runs of 6 and 8 sessions.

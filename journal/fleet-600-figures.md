@@ -1,7 +1,7 @@
 # 600 sessions on 216 machines
 
-[`scenarios/fleet.toml`](../../../scenarios/fleet.toml) ran once, for its whole 15 minutes, at `ff89907` with seed 1. **It served every input and kept every safety promise. It failed promises 8, 9, 11 and 13.**
-[report.html](report.html) shows it by site and by cell, with the worst handovers first. [report.json](report.json) and [handovers.csv](handovers.csv) have the figures, and [the journal](../../../journal/fleet-600.md) the causes.
+[`scenarios/fleet.toml`](../scenarios/fleet.toml) ran once, for its whole 15 minutes, at `ff89907` with seed 1. **It served every input and kept every safety promise. It failed promises 8, 9, 11 and 13.**
+[report.html](../docs/results/fleet/report.html) shows it by site and by cell, with the worst handovers first. [report.json](../docs/results/fleet/report.json) and [handovers.csv](../docs/results/fleet/handovers.csv) have the figures, and [the journal](fleet-600.md) the causes.
 
 | Target | Result | |
 |---|---|---|
