@@ -44,9 +44,9 @@ def deposed_save(world):
 
 
 def documented_restore(world):
-    """An operator types the commands that docs/operating.md gives for a restore, under load, and a host fails meanwhile."""
-    page = (Path(__file__).parent / "../../docs/operating.md").read_text()
-    lines = re.search(r"### Restoring\n.*?((?:    statite .*?\n)+)", page, re.S)[1].splitlines()
+    """An operator types the commands that docs/saving.md gives for a restore, under load, and a host fails meanwhile."""
+    page = (Path(__file__).parent / "../../docs/saving.md").read_text()
+    lines = re.search(r"## Restoring\n.*?((?:    statite .*?\n)+)", page, re.S)[1].splitlines()
     scene, original, crew = world.scene, world.session, world.await_whole()
     names, restored = {"saved": scene.out / scene.unique("save")}, None
     scene.service.is_down = world.draw.random() < 0.3
