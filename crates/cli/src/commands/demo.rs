@@ -16,6 +16,7 @@ const SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 /// Watch live sessions move across a fast sky for a minute, and survive a killed host
 #[derive(clap::Args)]
 #[command(after_help = "It needs 4 cores and 8 GiB of memory.
+On so few cores it serves every input, but fails its limits on latency.
 
 Examples:
   statite demo

@@ -57,7 +57,7 @@ enum Action {
         /// A TOML file with a [sky] table, such as a scenario [default: the hosts take turns over one site, "farm"]
         #[arg(long, value_name = "FILE")]
         sky: Option<PathBuf>,
-        /// How many stations each site has. With none, every recovery from disks waits for an operator
+        /// How many stations each site has. A site with none serves nothing
         #[arg(long, default_value_t = STATIONS_PER_SITE, value_name = "N", value_parser = clap::value_parser!(u8).range(..=MOST_STATIONS))]
         stations: u8,
     },

@@ -9,7 +9,7 @@ use super::{Kind, Role, Scenario, Target};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Stations {
-    /// How many stations each site has. With none, every recovery from disks waits for an operator.
+    /// How many stations each site has. A site with none serves nothing.
     pub per_site: u32,
     // Their cost can then be told from the lab's, and they can be killed by hand. It is off because the lab's load
     // needs a station in the lab's process, which would be one more. Turn it on to inject faults into stations of a
