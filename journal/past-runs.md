@@ -40,6 +40,21 @@ These are the latest runs of their scenarios, but for `farm`, which has none lat
 `slow-sky`'s hosts have been calibrated differently since. The farm's row is from the undisturbed pair with the longer pause, of [three](what-stations-cost.md).
 `dense` and `uneven` failed the check of a complete record more often than being too short explains, and the reasons were not kept.
 
+## Against QEMU's live migration
+
+`benches/peers/run.py`, at `785d5cc` with `c61e1b9`, moves 256 MiB over a hop of 3.6 ms. These are medians of three, beside
+XBZRLE, the best of four QEMU settings for the pause.
+
+| Mbit/s | Pages dirtied a second | Statite: pause, total, sent | QEMU: pause, total, sent |
+|---|---|---|---|
+| 1,000 | 4,000 | 4.3 ms, 2.9 s, 188 MiB | 12.7 ms, 2.6 s, 294 MiB |
+| 1,000 | 16,000 | 4.6 ms, 3.0 s, 196 MiB | 12.4 ms, 3.6 s, 406 MiB |
+| 100 | 4,000 | 4.5 ms, 21.0 s, 209 MiB (`b7c1cb2`, another machine) | 29.5 ms, 43.7 s, 496 MiB |
+| 100 | 16,000 | 5.4 ms, 21.7 s, 256 MiB | 27.5 ms, 45.4 s, 515 MiB |
+
+Plain pre-copy never finished at 100 Mbit/s. QEMU wins in that it moves any program, costs nothing between moves, and is quicker on a fast link at the lower rate.
+It ran without hardware virtualisation. [The comparison](peers.md) has the rest.
+
 ## Replaced on the page of results
 
 The columns are those of [that page](../docs/results/README.md#one-machine).
