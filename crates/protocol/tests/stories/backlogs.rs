@@ -70,7 +70,8 @@ fn a_backlog_drains_whatever_delays_the_followers_reports() {
     fn wander(ms: u64, period: u64, most: u64) -> u64 {
         (ms % period).min(period - ms % period) * 2 * most / period
     }
-    let forms: [(&str, fn(u64) -> u64); 6] = [
+    type Form = (&'static str, fn(u64) -> u64);
+    let forms: [Form; 6] = [
         ("a quick wander", |ms| wander(ms, 700, 15)),
         ("a slow wander", |ms| wander(ms, 2000, 40)),
         ("a rise", |ms| ms / 250),
