@@ -344,13 +344,27 @@ Another model read the first three rows' changes, and found them as strict.
 | `a_forced_close_is_told_to_a_client_only_once_the_stations_or_most_voters_have_it` | It demanded an operator's word after a failed forced close, which was T3060. It now demands service without one |
 | `a_member_remembers_which_host_has_contradicted_its_crew` | The function that it calls returns a set, and it demands the same one host |
 
+## A second reading of the changes up to `614efd21`
+
+A model that wrote none of them read each difference, and ran nothing. The sections around this one describe the changes.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| [O2922's case](#o2922s-case) | Yes. It needed a plain close to withhold the last turn, which the released manual promises | Yes, for a changed contract: it demands the exact calls, and the restore's words in both forms. The contract is narrower, since inputs can now follow a last turn and be in no final report. It reads no JSON and restores once, which left room for O3343 |
+| [The simulator's tracks](#the-simulators-tracks) | Yes. It demanded the numbers that were the bug | Stricter once the note is logged, and the same before. But it takes the log's word: if hosts never logged `KeepTracks`, O2921 would be back and no seed would fail. Only the story and the case would. The oracle should demand the note with the first transient output at version 7 |
+| [The page's tests](#the-headset-pages-tests) | No. Their bugs were fixed | Stricter in what they demand, and **weaker in time**. The old ones gave the page 3 s, or 8 s to say that the camera had stopped. `shows` gives it Playwright's 30 s, so a stale picture could be called live for 29 s. And O2806 no longer closes a page. To be as strict, pass `shows` the old limits, and end O2806 by closing the technician's page and demanding the notice again |
+| [The station's small directory](#the-stations-small-directory) | Its set-up bypassed the thread that now syncs | Yes. It adds one wake-up, and its load and assertions are the same. It cannot show a missed wake-up, but a real request comes on that thread |
+| [O1720's control](#o1720s-control) | Yes. With quick collections, its limit was less than the time to fill the memory, which no runtime can meet | **Weaker** on those machines. It then repeats the bug's own case and passes, without trying a turn in which one collection takes over half of the limit. H906's and H1260's cases still try that, with other inputs. To be as strict, keep the share of 0.07 and double the readings until the filling fits in it, since only the collections grow with them. If it never fits, fail the set-up |
+| `a_member_remembers_which_host_has_contradicted_its_crew` | Its function's type changed | Yes: no host, and then exactly that one |
+| [Half of the hosts, just after their start](#half-of-the-hosts-just-after-their-start) | Probably, since it raced the hosts' start. The failure's message was never seen | Yes. It only waits for a condition, and every assertion is the same |
+
 ## O2922's case
 
-It demanded that the one last turn come after the restored session's input, which would have meant none at the first close. It now demands exactly one, at the first close, and that `restore` says so. The control's order is unchanged, and its restore must not say so. Nobody else has checked this change.
+It demanded that the one last turn come after the restored session's input, which would have meant none at the first close. It now demands exactly one, at the first close, and that `restore` says so. The control's order is unchanged, and its restore must not say so.
 
 ## The simulator's tracks
 
-Its oracle numbered a client's transient outputs from 1 again after each removal, which was O2921. Once `Note::KeepTracks` is logged it now demands that they go on, so that each number has one value. Nobody else has checked this change.
+Its oracle numbered a client's transient outputs from 1 again after each removal, which was O2921. Once `Note::KeepTracks` is logged it now demands that they go on, so that each number has one value.
 
 ## The headset page's tests
 
@@ -358,7 +372,7 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 
 ## The station's small directory
 
-`the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.
+`the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before.
 
 ## O2660's cases
 
