@@ -1,6 +1,6 @@
 # Clients, terminals and live data, after the fixes
 
-A model that had written none of the fixes read them, and tried them on real processes beside the release `58693543`, on four shared cores.
+A model that had written none of the fixes read them, and tried them on real processes beside the release `58693543`, mostly on four shared cores.
 It found no loss of acknowledged data, and no wrong output.
 
 ## Found
@@ -22,7 +22,8 @@ It found no loss of acknowledged data, and no wrong output.
 
 - Jobs under a quota of processor time were not tried, since no control group was made.
 - The fixes to calls, jobs, secrets, closes and restores were only read. So was the Rust client, apart from its use in terminals.
-- When their station is killed, 256 headsets were served at the other after 0.1 to 5.6 s, and were often refused meanwhile. The release took up to 1.7 s in its one run. The cores were overloaded, so this proves nothing. With 64 it took under 0.8 s.
+- When their station is killed, 256 headsets were served at the other after 0.1 to 5.6 s, and were refused meanwhile in about half of the runs. The release took 0.1 to 1.9 s, and refused in a quarter. With 64 it took under 0.8 s.
+  The machine was overloaded and one process ran all the headsets, so this needs a quiet machine. In one slow run the station opened no connection for 1.3 s, which a full queue of its listener could explain.
 - A round trip of 0.8 s to every host caused four or five moves in 30 s, and none in the release. Each build ran twice. At 0.6 s there were none.
 - A new connection to a suspended session still reports `serving`, a moment before `refused`.
 - By reading: a page that joins afresh never sends if the app has no overlays, until it is reloaded.
