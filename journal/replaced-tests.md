@@ -386,3 +386,4 @@ So it failed whenever collections were quick, as in two runs of CI that allowed 
 
 The control now also times the filling. It has its old input, share and demand if that time fits in the limit with a quarter to spare, and otherwise the bug's own share of 0.4. **On such a machine it tests nothing that the bug's case does not.**
 Another model judged the old control wrong, and a first replacement, whose frames had no cycle, weaker. It asked for a limit that is set against the filling too, and has not seen this one. A share of 0.15 showed [O3261](bugs/o3261-second-try-fails-between-two-rules.md).
+The second reader's proposal of more readings was tried, and does not reliably give more room: 300,000, 600,000 and 1,200,000 took 1,951, 3,489 and 3,300 ms, probably since a larger heap is collected less often. So the control stays weaker on a machine whose collections are quick.
