@@ -42,7 +42,17 @@ The first design charged a committed ledger on top of the room for a cut. A sess
 
 **The live thread** is judged by the time that it spends in long rounds. Its share of a core is near 100% long before anything waits. A fixed share for each replica would be wrong on any other processor.
 
-RESULTS
+## Results
+
+These are single runs of the cases, on a busy machine. The figures before are from the bugs' reports. The changes were not measured one at a time.
+
+| Case | Before | After |
+|---|---|---|
+| Headsets away, with a limit of 256 MiB | 1,350 MiB | 187 |
+| The service down | 700 MiB | 188 |
+| Neither | | 63 |
+| Idle sessions on hosts of one core | None declined of 2,000, at 400 ms | Declined between 400 and 600. At 400 the latency was 14 ms |
+| A session that was declined after a burst | Not back in 60 s | Back in 15 s |
 
 ## Noticed and left alone
 
