@@ -5,18 +5,16 @@
 
 use std::{
     fs, io,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
+use super::build::this_build;
 use super::compiler::{self, Code};
 use super::{Budget, CACHE, Program, Reason, Rejection, Summary, check, inspect};
 use crate::{Bundle, Engine, asyncify::cache_directory};
-
-const THIS_PROGRAM: &str = "/proc/self/exe";
 
 /// How long a host waits before it compiles a module again. The wait doubles with each failure.
 const AFTER_INTERRUPTION: Duration = Duration::from_secs(1);
@@ -147,10 +145,9 @@ impl Verdicts {
         self.directory.join(format!("{}.code", blake3::Hash::from(bundle)))
     }
 
-    /// It depends on all that the code does. Packages can give two builds one modification time, but not one change time.
+    /// It depends on all that the code does.
     fn code_key(&self, bundle: &Bundle, engine: Engine) -> io::Result<[u8; 32]> {
-        let file = fs::metadata(THIS_PROGRAM)?;
-        let label = (bundle.hash(), engine, file.len(), file.ctime(), file.ctime_nsec());
+        let label = (bundle.hash(), engine, this_build()?);
         Ok(blake3::keyed_hash(&self.secret, format!("{label:?}").as_bytes()).into())
     }
 }
@@ -171,8 +168,7 @@ fn read(path: &Path) -> Option<(Duration, String)> {
 
 /// A file's name for these bytes under this build.
 fn name(bytes: &[u8]) -> String {
-    let build = fs::metadata(THIS_PROGRAM).map(|file| (file.len(), file.mtime())).unwrap_or_default();
-    blake3::Hasher::new().update(format!("{build:?}").as_bytes()).update(bytes).finalize().to_string()
+    blake3::Hasher::new().update(this_build().unwrap_or_default()).update(bytes).finalize().to_string()
 }
 
 #[cfg(test)]
