@@ -25,6 +25,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Silence without stations](silence-without-stations.md) | Commands refuse where silent hosts could hide a crew, a save or a close |
 | [Majorities and lost disks](majorities-and-lost-disks.md) | An emptied host counts once it has caught up, and stations keep confirmed changes |
 | [Repeated calls](repeated-calls.md) | Hosts follow a call across terms, so that the app gets its real answer |
+| [One transport](one-transport.md) | Effects and calls share a connection that reads while it writes. Silence counts from its last progress, on whichever host |
 | [Answers across handovers](answers-across-handovers.md) | The successor fetches the old source's answer, and does not call again |
 | [Answers during a close](answers-during-a-close.md) | The app gets its answers before a close stops its turns |
 | [Calls at most once](calls-at-most-once.md) | A source logs its claim to a call before it sends it, and later sources ask that host |

@@ -372,3 +372,8 @@ So it failed whenever collections were quick, as in two runs of CI that allowed 
 
 The control now also times the filling. It has its old input, share and demand if that time fits in the limit with a quarter to spare, and otherwise the bug's own share of 0.4. **On such a machine it tests nothing that the bug's case does not.**
 Another model judged the old control wrong, and a first replacement, whose frames had no cycle, weaker. It asked for a limit that is set against the filling too, and has not seen this one. A share of 0.15 showed [O3261](bugs/o3261-second-try-fails-between-two-rules.md).
+
+## A handover repeats nothing
+
+That story moved the session, left a keyed request silent for 15 s, and demanded no repeat, which is [T2652](bugs/t2652-handover-stops-a-calls-repeats.md) itself. Its request now reports progress for those 15 s, and the demand is the same.
+A new story demands no repeat before 5 s of silence and one within 5.6, after none, one or two moves. Nobody else has checked this change.

@@ -5,30 +5,29 @@ mod trim;
 
 use std::collections::VecDeque;
 
+use statite_protocol::MAX_HEADER_BYTES;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, Transport,
 };
 use ureq::{Agent, Error};
 
-use self::trim::Trimmed;
+use self::trim::Answer;
 use crate::{SEPARATOR, pieces};
 
 /// Each piece is what one read returns. Where the reads end must not change what the app is told.
 pub fn answer(data: &[u8]) {
     let reads: Vec<_> = pieces(data).filter(|piece| !piece.is_empty()).map(<[u8]>::to_vec).collect();
-    for trim in [Trimmed::new, Trimmed::keeping_headers] {
-        if let (Ok(whole), Ok(in_pieces)) = (call(vec![reads.concat()], trim), call(reads.clone(), trim)) {
+    for room in [0, MAX_HEADER_BYTES] {
+        if let (Ok(whole), Ok(in_pieces)) = (call(vec![reads.concat()], room), call(reads.clone(), room)) {
             assert_eq!(whole, in_pieces);
         }
     }
 }
 
-type Trim = fn(Box<dyn Transport>) -> Trimmed;
-
-fn call(reads: Vec<Vec<u8>>, trim: Trim) -> Result<(u16, Vec<u8>), Error> {
+fn call(reads: Vec<Vec<u8>>, header_room: usize) -> Result<(u16, Vec<u8>), Error> {
     let config = Agent::config_builder().http_status_as_error(false).max_redirects(0).proxy(None).build();
-    let agent = Agent::with_parts(config, Service(reads, trim), DefaultResolver::default());
+    let agent = Agent::with_parts(config, Service(reads, header_room), DefaultResolver::default());
     let mut response = agent.post("http://127.0.0.1/").send("effect")?;
     Ok((response.status().as_u16(), response.body_mut().read_to_vec()?))
 }
@@ -43,20 +42,21 @@ pub fn answers() -> Vec<Vec<u8>> {
 }
 
 #[derive(Debug)]
-struct Service(Vec<Vec<u8>>, Trim);
+struct Service(Vec<Vec<u8>>, usize);
 
 impl Connector for Service {
-    type Out = Trimmed;
+    type Out = Connection;
 
-    fn connect(&self, _: &ConnectionDetails, _: Option<()>) -> Result<Option<Trimmed>, Error> {
+    fn connect(&self, _: &ConnectionDetails, _: Option<()>) -> Result<Option<Connection>, Error> {
         let buffers = LazyBuffers::new(128 << 10, 4 << 10);
-        Ok(Some(self.1(Box::new(Connection { reads: self.0.clone().into(), buffers }))))
+        Ok(Some(Connection { reads: self.0.clone().into(), answer: Answer::new(self.1), buffers }))
     }
 }
 
 #[derive(Debug)]
 struct Connection {
     reads: VecDeque<Vec<u8>>,
+    answer: Answer,
     buffers: LazyBuffers,
 }
 
@@ -66,14 +66,16 @@ impl Transport for Connection {
     }
 
     fn transmit_output(&mut self, _: usize, _: NextTimeout) -> Result<(), Error> {
+        self.answer.begin_next();
         Ok(())
     }
 
     fn await_input(&mut self, _: NextTimeout) -> Result<bool, Error> {
-        let read = self.reads.pop_front().unwrap_or_default();
-        self.buffers.input_append_buf()[..read.len()].copy_from_slice(&read);
-        self.buffers.input_appended(read.len());
-        Ok(!read.is_empty())
+        while self.answer.kept.is_empty() {
+            let Some(read) = self.reads.pop_front() else { return Ok(false) };
+            self.answer.extend(read.into_iter());
+        }
+        Ok(trim::append(&mut self.buffers, &mut self.answer.kept) > 0)
     }
 
     fn is_open(&mut self) -> bool {

@@ -15,3 +15,7 @@ While the budget was used up, a call on a dead connection was not repeated for u
 
 ## Tests
 `audit/cases/run H905`, and `repeats_take_a_quarter_of_the_files_at_most_and_never_stop_a_first_request`.
+
+## A lower limit
+With the soft limit raised, the case still showed over 1,000 threads and files on one host after 210 s, and twice in CI its bystander was refused. Why was not traced.
+The limit is now 256, beyond which a call keeps two requests. [The options](../one-transport.md#requests-to-a-silent-service) say why it is not two always.

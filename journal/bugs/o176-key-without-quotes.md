@@ -11,4 +11,18 @@ The first needs a repeat under another key, and the second forbids one. So only 
 
 The log now says which form each effect's key has, so quoting only new effects would apply nothing twice. But `193c9407` promised a key "without quotes", and a service that checks or parses it would then refuse every effect. That was not built.
 
+## Every option, against what must hold
+A service that follows the released documents must keep working, and no order may arrive under two keys. A model went through the options again when [the transport](../one-transport.md) was rebuilt.
+
+| Option | What breaks |
+|---|---|
+| Quote every key | An effect that is repeated across the upgrade, or from a save, has two keys |
+| Quote the keys of new effects, or of new sessions | A service that splits the key at `/`, or compares it with `Statite-Session`, refuses or misfiles each of them |
+| Send the header twice | Servers join the two into a list, which neither kind accepts, or pick either |
+| Quote after a 400 | A true rejection is applied under a second key. That was O1200 |
+| Ask first with a request that does nothing | A strict service checks the key only where it would act, and a `POST` that is surely harmless does not exist |
+
+Up to its first answer the two services of the case look the same to a host, and each refuses the other's form. So a host must fail one of them, or send a second key after a 400.
+An app that needs quotes can use a [named service](../../docs/services.md) with `honours_keys`, whose keys have always had them.
+
 `audit/cases/run O176` shows it, and is expected to fail.

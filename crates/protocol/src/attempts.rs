@@ -18,6 +18,8 @@ use crate::ledger::REJECTED_FROM;
 use crate::wire::{CallState, Doubt, KeptAnswer, SlowRequests, StuckCall};
 use crate::{Call, HostId, Rejected, RequestId, Seq, ServiceAnswer, Term, Time};
 
+/// A call is repeated once no byte of its requests or their answers has got through for this long.
+pub const FIRST_SILENCE: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 /// For a service that cannot be reached. An attempt costs it nothing.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
@@ -109,6 +111,24 @@ impl Attempts {
         attempts.begin_term(now, term, || call);
         (attempts.doubt, attempts.heard.unexplained) = (Some((call, Ago(doubt.age, now))), doubt.status);
         attempts
+    }
+
+    /// Counts an earlier source's open request as one that this host has left open. Any of the call's may have overtaken it.
+    pub fn adopt(&mut self, now: Time, term: Term, call: Seq, id: RequestId) {
+        self.on_request(now, term, call, None);
+        self.own.iter_mut().for_each(|it| it.overlap = Overlap::Possible);
+        self.on_answer(now, term, ServiceAnswer::Awaited(id));
+    }
+
+    /// From the host of an [adopted](Self::adopt) request, which has ended without an answer.
+    pub fn share_doubt(&mut self, now: Time, doubt: Doubt) {
+        self.lose_track(self.effect, Ago(doubt.age, now));
+        self.heard.unexplained = self.heard.unexplained.or(doubt.status);
+    }
+
+    /// The end of the wait that the service has asked for, or that follows a failure.
+    pub fn not_before(&self) -> Time {
+        self.not_before
     }
 
     /// What the next source needs in order to [take over](Self::taking_over) a call that has no request open.

@@ -1,14 +1,14 @@
 //! Bounds the requests that a process has open. Each takes a socket and a thread, for minutes if its service is silent.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use statite_protocol::{Seq, SessionId};
 
-use super::gate::HangUp;
+pub(super) const TOO_MANY_REQUESTS: &str = "this host has too many unanswered requests open";
 
-const MOST_REQUESTS: u64 = 1024;
+const MOST_REQUESTS: u64 = 256;
 /// To each call: its first request, which may only be slow, and a repeat, in case that one's connection is dead.
 const ALWAYS_ALLOWED: usize = 2;
 
@@ -21,11 +21,19 @@ pub(super) type Queue = (SessionId, Option<String>);
 pub(super) struct RequestBudget {
     limit: usize,
     /// Oldest first.
-    open: Mutex<Vec<(CallId, HangUp)>>,
+    open: Mutex<Vec<(CallId, Arc<Signals>)>>,
+}
+
+#[derive(Default)]
+pub(super) struct Signals {
+    /// The request is to wait no longer for its answer.
+    pub hang_up: AtomicBool,
+    /// A later call of its queue has begun, so the request is of no use unless the service has all of it.
+    pub is_superseded: AtomicBool,
 }
 
 /// Counts as an open request until it is dropped.
-pub(super) struct Permit(Arc<RequestBudget>, HangUp);
+pub(super) struct Permit(Arc<RequestBudget>, Arc<Signals>);
 
 impl RequestBudget {
     pub fn new(open_file_limit: u64) -> Arc<Self> {
@@ -36,23 +44,25 @@ impl RequestBudget {
     /// its next attempt is not.
     pub fn permit(self: &Arc<Self>, call: CallId) -> Option<Permit> {
         let mut open = self.open.lock();
+        let earlier = open.iter().filter(|(other, _)| other.0 == call.0 && other.1 < call.1);
+        earlier.for_each(|(_, it)| it.is_superseded.store(true, Relaxed));
         if open.len() >= self.limit {
             let of_queue = open.iter().filter(|(other, _)| other.0 == call.0);
             let (own, stale): (Vec<_>, Vec<_>) = of_queue.partition(|(other, _)| *other == call);
             let latest_repeat = own.last().copied().filter(|_| own.len() >= ALWAYS_ALLOWED);
-            stale.into_iter().chain(latest_repeat).for_each(|(_, hang_up)| hang_up.store(true, Relaxed));
+            stale.into_iter().chain(latest_repeat).for_each(|(_, it)| it.hang_up.store(true, Relaxed));
             if latest_repeat.is_some() {
                 return None;
             }
         }
-        let hang_up = HangUp::default();
-        open.push((call, hang_up.clone()));
-        Some(Permit(self.clone(), hang_up))
+        let signals = Arc::<Signals>::default();
+        open.push((call, signals.clone()));
+        Some(Permit(self.clone(), signals))
     }
 }
 
 impl Permit {
-    pub fn hang_up(&self) -> HangUp {
+    pub fn signals(&self) -> Arc<Signals> {
         self.1.clone()
     }
 }
@@ -86,9 +96,9 @@ mod tests {
             (RequestBudget::new(4), |effect| ((SessionId([1; 16]), None), Some(Seq(effect))));
         let [first, repeat] = [(); 2].map(|()| budget.permit(call(1)).unwrap());
         assert!(budget.permit(call(1)).is_none());
-        assert_eq!([&first, &repeat].map(|it| it.1.load(Relaxed)), [false, true]);
+        assert_eq!([&first, &repeat].map(|it| it.1.hang_up.load(Relaxed)), [false, true]);
         drop(repeat);
         assert!(budget.permit(call(1)).is_some());
-        assert!(budget.permit(call(2)).is_some() && first.1.load(Relaxed));
+        assert!(budget.permit(call(2)).is_some() && first.1.hang_up.load(Relaxed));
     }
 }

@@ -300,7 +300,7 @@ pub(super) fn explain(error: &ureq::Error) -> String {
 }
 
 #[allow(deprecated, reason = "the post-quantum provider is a second, much larger C library")]
-fn cryptography() -> rustls::crypto::CryptoProvider {
+pub(super) fn cryptography() -> rustls::crypto::CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 

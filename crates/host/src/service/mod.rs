@@ -2,7 +2,7 @@
 
 mod answer;
 mod budget;
-mod early_answer;
+mod connection;
 mod echoes;
 mod gate;
 mod http;
@@ -11,6 +11,7 @@ mod position_paths;
 mod requests;
 mod resolver;
 mod secret;
+mod socket;
 mod trim;
 
 use std::collections::HashMap;
@@ -30,7 +31,7 @@ use statite_protocol::{
 use statite_store::Bundles;
 use statite_sys::Worker;
 
-use self::budget::RequestBudget;
+use self::budget::{RequestBudget, TOO_MANY_REQUESTS};
 pub(crate) use self::gate::LeaseEnd;
 use self::http::ServiceClient;
 use self::requests::Requests;
@@ -42,7 +43,6 @@ use crate::{bundles, machine};
 const FIRST_WAIT: Duration = Duration::from_secs(3);
 const READ_TIME: Duration = Duration::from_secs(2);
 const SLOW_DISK: &str = "this host's disk is too slow to give the service's secret";
-const TOO_MANY_REQUESTS: &str = "this host has too many unanswered requests open";
 
 pub(crate) struct ServiceCallers {
     sessions: HashMap<SessionId, (Arc<SessionCaller>, Worker)>,
@@ -188,10 +188,11 @@ impl ServiceCallers {
         };
         let (found, finding) = crossbeam_channel::bounded(1);
         self.reader.run(move || _ = found.send(look_up()));
+        let mailbox = self.mailbox.clone();
         let send = move || -> Result<RequestEnd, RequestEnd> {
             let found = finding.recv_timeout(READ_TIME.min(request.within));
             let (service, secret) = found.or(Err(RequestEnd::Unsent(SLOW_DISK.into())))??;
-            gate::hang_up_on(permit.hang_up());
+            connection::watch(&permit, move || mailbox.input(Input::RequestMoved { session, id }));
             Ok(named::send(&service, secret.as_ref(), &request, until))
         };
         let report_end = report.clone();
@@ -256,9 +257,9 @@ impl SessionCaller {
         let requests = latest.get_or_insert_with(|| Requests::new(term, call.clone(), report));
         // The wait grows with the silence, which bounds the number of requests that are open.
         let patience = (requests.open_for() / 2).clamp(service.connect_time() + FIRST_WAIT, LONGEST_REQUEST);
-        let (caller, service) = (self.clone(), service.clone());
+        let (caller, service, watched) = (self.clone(), service.clone(), requests.clone());
         let request = move || {
-            gate::hang_up_on(permit.hang_up());
+            connection::watch(&permit, move || watched.note_progress());
             caller.request(&service, term, &call, not_after)
         };
         if !requests.attempt(id, patience, request).map_err(|error| error.to_string())? {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
-use statite_protocol::{Call, RequestId, ServiceAnswer, Term};
+use statite_protocol::{Call, FIRST_SILENCE, RequestId, ServiceAnswer, Term};
 
 pub(super) struct Requests {
     term: Term,
@@ -19,6 +19,8 @@ pub(super) struct Requests {
     ended: Condvar,
     /// How many are open, and since when some request has been.
     open: Mutex<(usize, Instant)>,
+    /// No attempt is given up before this, since a request has lately got bytes through.
+    moving_until: Mutex<Instant>,
     report: Box<dyn Fn(ServiceAnswer) + Send + Sync>,
 }
 
@@ -30,6 +32,7 @@ impl Requests {
             current: None.into(),
             ended: Condvar::new(),
             open: (0, Instant::now()).into(),
+            moving_until: Instant::now().into(),
             report: Box::new(report),
         })
     }
@@ -43,7 +46,11 @@ impl Requests {
         if open == 0 { Duration::ZERO } else { since.elapsed() }
     }
 
-    /// Makes one more request, and waits for any to end. Returns whether one did.
+    pub fn note_progress(&self) {
+        *self.moving_until.lock() = Instant::now() + FIRST_SILENCE;
+    }
+
+    /// Makes one more request, and waits until any has ended or all are silent. Returns whether one has ended.
     pub fn attempt(
         self: &Arc<Self>,
         id: RequestId,
@@ -55,7 +62,11 @@ impl Requests {
         *current = Some(id);
         let (open, since) = *self.open.lock();
         *self.open.lock() = (open + 1, if open == 0 { Instant::now() } else { since });
-        self.ended.wait_while_for(&mut current, |current| current.is_some(), patience);
+        let mut until = Instant::now() + patience;
+        while current.is_some() && Instant::now() < until {
+            self.ended.wait_until(&mut current, until);
+            until = until.max(*self.moving_until.lock());
+        }
         Ok(current.take().inspect(|&id| (self.report)(ServiceAnswer::Awaited(id))).is_none())
     }
 

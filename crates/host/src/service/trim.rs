@@ -3,12 +3,10 @@
 //! The HTTP client rejects an answer with too much of those, or with forms that are old but legal. The call would then be repeated for ever.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
 
-use statite_protocol::MAX_HEADER_BYTES;
-use ureq::Error;
+use statite_protocol::MAX_PAYLOAD;
 use ureq::http::HeaderName;
-use ureq::unversioned::transport::{Buffers, NextTimeout, Transport};
+use ureq::unversioned::transport::Buffers;
 
 /// The first of each is kept, besides the length and a `transfer-encoding` that has any effect.
 const NEEDED_HEADERS: [&str; 5] = ["age", "connection", "date", "retry-after", "statite-stale-term"];
@@ -22,65 +20,11 @@ pub(super) const COMPRESSED: &str = "statite-compressed";
 const MOST_HEADERS: usize = 64;
 /// The rest of a longer line is dropped.
 const LONGEST_LINE: usize = 4096;
-
-#[derive(Debug)]
-pub(super) struct Trimmed {
-    inner: Box<dyn Transport>,
-    answer: Answer,
-    header_room: usize,
-}
-
-impl Trimmed {
-    pub fn new(inner: Box<dyn Transport>) -> Self {
-        Self { inner, answer: Answer::default(), header_room: 0 }
-    }
-
-    /// It also keeps as many other headers as an app can be given.
-    pub fn keeping_headers(inner: Box<dyn Transport>) -> Self {
-        Self { header_room: MAX_HEADER_BYTES, ..Self::new(inner) }
-    }
-}
-
-impl Transport for Trimmed {
-    fn buffers(&mut self) -> &mut dyn Buffers {
-        self.inner.buffers()
-    }
-
-    fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), Error> {
-        self.answer = Answer { header_room: self.header_room, ..Answer::default() };
-        self.inner.transmit_output(amount, timeout)
-    }
-
-    /// Returning with nothing new would be taken for the end of the answer.
-    fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
-        let began = Instant::now();
-        while self.answer.kept.is_empty() {
-            if began.elapsed() > *timeout.after {
-                return Err(Error::Timeout(timeout.reason));
-            }
-            let earlier = self.buffers().input().len();
-            if !self.inner.await_input(timeout)? {
-                return Ok(false);
-            }
-            let mut input = self.buffers().input().to_vec();
-            self.buffers().input_consume(input.len());
-            input.drain(earlier..).for_each(|byte| self.answer.take(byte));
-            append(self.buffers(), &mut input);
-        }
-        Ok(append(self.inner.buffers(), &mut self.answer.kept) > 0)
-    }
-
-    fn is_open(&mut self) -> bool {
-        self.inner.is_open()
-    }
-
-    fn is_tls(&self) -> bool {
-        self.inner.is_tls()
-    }
-}
+/// Of an answer that comes while its request is being written. It holds all that an app is given, even in chunks of one byte.
+const MOST_KEPT: usize = 8 * MAX_PAYLOAD;
 
 /// Moves as many of `bytes` as fit.
-fn append(buffers: &mut dyn Buffers, bytes: &mut Vec<u8>) -> usize {
+pub(super) fn append(buffers: &mut dyn Buffers, bytes: &mut Vec<u8>) -> usize {
     let room = buffers.input_append_buf();
     let amount = room.len().min(bytes.len());
     room[..amount].copy_from_slice(bytes.drain(..amount).as_slice());
@@ -93,20 +37,24 @@ fn is_only_an_indent(line: &[u8]) -> bool {
 }
 
 #[derive(Debug, Default)]
-struct Answer {
+pub(super) struct Answer {
     part: Part,
     line: Vec<u8>,
     /// A header's line has ended, unless the next one is indented.
     may_be_folded: bool,
-    kept: Vec<u8>,
+    /// What the HTTP client has yet to be given.
+    pub kept: Vec<u8>,
+    /// Not that of an interim answer.
+    pub status: Option<u16>,
     /// At most two of the lengths that the head states. `None` is one that is no number.
     lengths: BTreeSet<Option<u64>>,
     seen: BTreeSet<String>,
     /// At most two of the transfer codings other than `chunked`.
     codings: Vec<String>,
     is_compressed: bool,
-    /// The bytes that are left for headers which only the app reads, and how many of those have been kept.
+    /// The bytes that there are for headers which only the app reads, and how many bytes and headers have been kept.
     header_room: usize,
+    other_bytes: usize,
     other_headers: usize,
     /// Some of `line` has been dropped.
     is_line_cut: bool,
@@ -129,6 +77,19 @@ enum Part {
 }
 
 impl Answer {
+    pub fn new(header_room: usize) -> Self {
+        Self { header_room, ..Self::default() }
+    }
+
+    pub fn begin_next(&mut self) {
+        *self = Self::new(self.header_room);
+    }
+
+    pub fn extend(&mut self, bytes: impl Iterator<Item = u8>) {
+        bytes.for_each(|byte| self.take(byte));
+        self.kept.truncate(MOST_KEPT);
+    }
+
     fn take(&mut self, byte: u8) {
         if std::mem::take(&mut self.may_be_folded) && !b" \t".contains(&byte) {
             self.end_line();
@@ -163,10 +124,12 @@ impl Answer {
     fn takes_other_header(&mut self, name: &str, value: &str) -> bool {
         let is_plain =
             !self.is_line_cut && !name.starts_with("statite-") && name.parse::<HeaderName>().is_ok();
-        let left = self.header_room.checked_sub(name.len() + value.len());
-        let Some(left) = left.filter(|_| is_plain && self.other_headers < MOST_HEADERS) else { return false };
-        (self.header_room, self.other_headers) = (left, self.other_headers + 1);
-        true
+        let bytes = self.other_bytes + name.len() + value.len();
+        let is_taken = is_plain && bytes <= self.header_room && self.other_headers < MOST_HEADERS;
+        if is_taken {
+            (self.other_bytes, self.other_headers) = (bytes, self.other_headers + 1);
+        }
+        is_taken
     }
 
     /// Returns what is kept of a line.
@@ -179,6 +142,7 @@ impl Answer {
                 let mut words = upper.split_once("HTTP/")?.1.split_ascii_whitespace();
                 let (version, status) = (words.next()?, words.next()?);
                 self.part = Part::Headers { is_interim: status.starts_with('1'), is_chunked: false };
+                self.status = status.parse().ok().filter(|&status| status >= 200);
                 (self.lengths, self.seen, self.codings, self.is_compressed) = Default::default();
                 // A later version is to be read as the latest that is known, and some servers send chunks under 1.0.
                 let closes = if version == "1.0" { "\r\nconnection: close" } else { "" };

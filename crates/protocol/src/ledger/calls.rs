@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use statite_sky::SkyTime;
 
 use super::{REJECTED_FROM, Step};
-use crate::{AppVersion, CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Position, Seq};
+use crate::{AppVersion, CallOutcome, CallResult, Digest, HostId, NewCall, OpenCalls, Position, Seq, Term};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Calls {
@@ -35,6 +35,9 @@ pub(crate) struct OpenCall {
     /// The version of the app that made it, once that has been replaced.
     #[serde(default, with = "crate::wire::since7")]
     pub maker: Option<AppVersion>,
+    /// The claims before the latest under which a request may still be open, oldest first.
+    #[serde(default, with = "crate::wire::since7")]
+    pub earlier_claims: Vec<(HostId, Term)>,
 }
 
 /// A source is about to send a call. Nobody else may, unless that source lets go of it.
@@ -46,9 +49,17 @@ pub struct Claim {
     pub is_keyed: bool,
     /// A request under an earlier claim may have arrived.
     pub is_repeat: bool,
+    /// Requests may still be open under the claims from this term on. Only a service that honours keys is called beside them.
+    #[serde(default, with = "crate::wire::since7")]
+    pub open_from: Option<Term>,
 }
 
 impl OpenCall {
+    /// The hosts that may know how it ends, each with the term of its claim. The latest is last.
+    pub fn senders(&self) -> impl Iterator<Item = (HostId, Term)> {
+        self.earlier_claims.iter().copied().chain(self.claim.map(|(claim, at)| (claim.host, at.term)))
+    }
+
     fn end(&mut self, outcome: CallOutcome) {
         (self.outcome, self.call.body) = (Some(outcome), Bytes::new());
     }
@@ -137,7 +148,7 @@ impl Calls {
 
     /// Whether this host alone may know how some call has ended.
     pub(crate) fn await_word_of(&self, host: HostId) -> bool {
-        self.pending().any(|it| it.claim.is_some_and(|(claim, _)| claim.host == host))
+        self.pending().any(|it| it.senders().any(|(sender, _)| sender == host))
     }
 
     /// Applies what a turn has done to the calls, if anything.
@@ -160,9 +171,17 @@ impl Calls {
 
     fn make(&mut self, call: &NewCall, digest: Digest) {
         self.last = self.last.next();
-        let (call, claim, outcome, maker) = (call.clone(), None, None, None);
-        let open =
-            OpenCall { call, digest, deadline: None, claim, outcome, is_told: false, retellings: 0, maker };
+        let open = OpenCall {
+            call: call.clone(),
+            digest,
+            deadline: None,
+            claim: None,
+            outcome: None,
+            is_told: false,
+            retellings: 0,
+            maker: None,
+            earlier_claims: Vec::new(),
+        };
         self.open.insert(self.last, open);
     }
 
@@ -174,7 +193,10 @@ impl Calls {
     }
 
     pub(super) fn claim(&mut self, claim: Claim, position: Position) {
-        self.open.entry(claim.call).and_modify(|it| it.claim = Some((claim, position)));
+        let Some(open) = self.open.get_mut(&claim.call) else { return };
+        let may_be_open = |&(_, term): &(HostId, Term)| claim.open_from.is_some_and(|first| term >= first);
+        open.earlier_claims = open.senders().filter(may_be_open).collect();
+        open.claim = Some((claim, position));
     }
 
     /// The first outcome stands.

@@ -8,6 +8,10 @@ use crate::{
 };
 
 impl Node {
+    pub(super) fn on_request_moved(&mut self, now: Time, session: SessionId, id: RequestId) {
+        self.host.senders.entry(session).and_modify(|it| it.on_progress(now, id));
+    }
+
     pub(super) fn on_request_ended(&mut self, now: Time, session: SessionId, id: RequestId, end: RequestEnd) {
         self.replicas.get_mut(&session).into_iter().for_each(|replica| replica.wake = now);
         let asked = self.host.senders.get_mut(&session).and_then(|it| it.on_end(now, id, end));

@@ -1,15 +1,8 @@
 //! Puts the requests to a service that honours keys before [`Attempts`], which has the rules for repeats. Only statuses and
 //! headers say what an answer means.
 
-use std::time::Duration;
-
-use crate::attempts::Attempts;
+use crate::attempts::{Attempts, FIRST_SILENCE};
 use crate::{HttpAnswer, RequestEnd, RequestId, Seq, ServiceAnswer, Term, Time, is_gateway_error};
-
-/// The next request goes after this much silence. That doubles with each request that is left open.
-const FIRST_SILENCE: Duration = Duration::from_secs(5);
-/// A request is given a second more for each so many bytes of its body.
-const SLOW_UPLOAD_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct Repeats {
@@ -22,9 +15,15 @@ pub(super) struct Repeats {
 }
 
 impl Repeats {
-    pub fn on_request(&mut self, now: Time, id: RequestId, body_bytes: usize) {
-        let upload = Duration::from_secs((body_bytes / SLOW_UPLOAD_BYTES) as u64);
-        self.attempt = Some((id, now + upload + FIRST_SILENCE * 2u32.saturating_pow(self.left_open)));
+    /// The silence that it is allowed doubles with each request that is left open.
+    pub fn on_request(&mut self, now: Time, id: RequestId) {
+        self.attempt = Some((id, now + FIRST_SILENCE * 2u32.saturating_pow(self.left_open)));
+    }
+
+    /// See [`Attempts::adopt`].
+    pub fn adopt(&mut self, now: Time, attempts: &mut Attempts, (call, term): (Seq, Term), id: RequestId) {
+        self.left_open += 1;
+        attempts.adopt(now, term, call, id);
     }
 
     /// Leaves a silent request open, so that another can follow it. Returns when to do this again.

@@ -4,6 +4,9 @@
 //! and every recovery that has lost nothing, knows whom to ask. It claims the call again only if that host says that it
 //! wrote no byte, or if the service honours keys. `crates/model/src/calls.rs` checks these rules.
 //!
+//! Such a service is also called beside an earlier source's request that has fallen silent. The ledger then keeps both
+//! claims, and each later source asks both hosts, so that no answer is believed which may only say that the key is running.
+//!
 //! An outcome is logged as a note, and the app is given it from the ledger. So it outlasts a suspension or a close.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,15 +15,17 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::ledger::OpenCall;
 use crate::senders::EarlierRequests;
-use crate::wire::{CallNews, Doubt, PeerBody};
+use crate::wire::{CallNews, PeerBody};
 use crate::{
-    Action, BundleHash, CallOutcome, CallRequest, CallResult, Claim, Closure, Event, LONGEST_REQUEST, Ledger,
-    Note, Position, ProtocolVersion, Seq, Term, Time,
+    Action, BundleHash, CallOutcome, CallRequest, CallResult, Claim, Closure, Event, HostId, LONGEST_REQUEST,
+    Ledger, Note, Position, ProtocolVersion, Seq, Term, Time,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// An earlier source counts as lost once it has left the questions about its claim unanswered for this long.
 const SENDER_LOST_AFTER: Duration = Duration::from_secs(5);
+/// After this long its request counts as silent, or as lost if the call's deadline has passed.
+const SENDER_SILENT_AFTER: Duration = Duration::from_millis(500);
 
 /// What one pipeline has done about the open calls.
 #[derive(Default)]
@@ -38,12 +43,12 @@ struct Pending {
     /// These two say that a note is on its way to the log.
     is_claimed: bool,
     is_ended: bool,
-    inquiry: Option<Inquiry>,
+    /// By the term of the claim.
+    inquiries: BTreeMap<Term, Inquiry>,
 }
 
 /// The questions to an earlier source about its claim.
 struct Inquiry {
-    term: Term,
     ask_at: Time,
     /// Those since its last answer. Time in which this source could not ask does not count against it.
     unanswered: u32,
@@ -86,7 +91,7 @@ impl CallQueues {
                 _ if pending.is_ended => None,
                 Some((_, at)) if at.term == calling.term => pending.send(ctx, &mut calling, call, open, at),
                 _ if pending.is_claimed => None,
-                Some((claim, at)) => pending.take_over(ctx, &calling, open, claim, at.term, notes),
+                Some((claim, _)) => pending.take_over(ctx, &calling, open, claim, notes),
                 None if call <= ledger.calls.last_lost => Some(CallOutcome::Unknown(
                     "a call with its number may have been sent before the session went back to older disks"
                         .into(),
@@ -99,7 +104,7 @@ impl CallQueues {
                 }
                 None if behind.is_some() => None,
                 None => {
-                    notes.push(pending.claim(ctx, &calling, call, open, EarlierRequests::default()));
+                    notes.push(pending.claim(ctx, &calling, call, open, Vec::new()));
                     None
                 }
             };
@@ -122,9 +127,9 @@ impl CallQueues {
     }
 
     pub fn on_news(&mut self, call: Seq, term: Term, news: CallNews) {
-        let inquiry = self.pending.get_mut(&call).and_then(|it| it.inquiry.as_mut());
+        let inquiry = self.pending.get_mut(&call).and_then(|it| it.inquiries.get_mut(&term));
         // Messages may overtake each other, and any other news is final.
-        if let Some(inquiry) = inquiry.filter(|it| it.term == term && it.news == CallNews::Running) {
+        if let Some(inquiry) = inquiry.filter(|it| it.news.is_open()) {
             (inquiry.news, inquiry.unanswered) = (news, 0);
         }
     }
@@ -135,27 +140,35 @@ impl Pending {
     fn new(ctx: &Context, open: &OpenCall) -> Self {
         let left = open.deadline.map(|it| it.saturating_sub(ctx.host.sky_time)).min(open.call.timeout);
         let deadline = left.map_or(Time::NEVER, |left| ctx.now + left);
-        Self { deadline, is_claimed: false, is_ended: false, inquiry: None }
+        Self { deadline, is_claimed: false, is_ended: false, inquiries: BTreeMap::new() }
     }
 
+    /// `news` is that of the earlier claims, oldest first.
     fn claim(
         &mut self,
         ctx: &mut Context,
         calling: &Calling<impl Sized>,
         call: Seq,
         open: &OpenCall,
-        earlier: EarlierRequests,
+        mut news: Vec<(Term, CallNews)>,
     ) -> Note {
         let (now, is_keyed) = (ctx.now, ctx.host.keyed_services.contains(&open.call.service));
-        let claim = Claim { call, host: ctx.host.id, is_keyed, is_repeat: earlier.doubt.is_some() };
-        ctx.senders().begin(now, calling.term, calling.version, claim, earlier);
+        let earlier = news.iter().fold(EarlierRequests::default(), |all, (_, it)| all.and(it));
+        let open_from = news.iter().find(|(_, it)| it.is_open()).map(|&(term, _)| term);
+        let claim =
+            Claim { call, host: ctx.host.id, is_keyed, is_repeat: earlier.doubt.is_some(), open_from };
+        news.retain(|(_, it)| matches!(it, CallNews::Silent | CallNews::Ended(CallOutcome::Answered(_))));
+        let ids = Vec::from_iter(news.iter().map(|&(term, _)| (term, ctx.host.next_request())));
+        let sender = ctx.senders().begin(now, calling.term, calling.version, claim, earlier);
+        ids.into_iter().for_each(|(term, id)| sender.adopt(now, term, id));
+        news.into_iter().for_each(|(term, it)| sender.on_news(now, term, it));
         self.is_claimed = true;
         Note::Sending(claim.into())
     }
 
     /// For a call that this source has claimed in the entry `at`.
     fn send(
-        &self,
+        &mut self,
         ctx: &mut Context,
         calling: &mut Calling<impl FnMut(Seq, Position) -> bool>,
         number: Seq,
@@ -164,7 +177,9 @@ impl Pending {
     ) -> Option<CallOutcome> {
         let (now, session) = (ctx.now, ctx.session);
         let is_keyed = ctx.host.keyed_services.contains(&open.call.service);
+        let news = self.ask_all(ctx, number, open.earlier_claims.iter().copied());
         let Some(sender) = ctx.senders().get_mut(number, at.term) else { return Some(sender_is_lost()) };
+        news.into_iter().for_each(|(term, it)| sender.on_news(now, term, it));
         // A close for a save stops the turns at once, and a restored session would not send the call.
         if calling.committed.closure != Closure::Open && !calling.committed.closes_with_save {
             sender.stop_if_unreachable("the session was closed");
@@ -175,7 +190,7 @@ impl Pending {
         }
         if ctx.is_due(due_at) && (calling.is_noted)(number, at) {
             let id = ctx.host.next_request();
-            ctx.senders().get_mut(number, at.term)?.on_request(now, id, open.call.body.len());
+            ctx.senders().get_mut(number, at.term)?.on_request(now, id);
             let key = format!("{session}/call-{number}/{}", open.digest);
             let (bundle, call) = (calling.bundle, open.call.clone());
             let within = self.deadline.since(now).min(LONGEST_REQUEST);
@@ -193,43 +208,62 @@ impl Pending {
         None
     }
 
-    /// For a call that was claimed in the earlier term `claimed_in`.
+    /// For a call that was claimed in an earlier term.
     fn take_over(
         &mut self,
         ctx: &mut Context,
         calling: &Calling<impl Sized>,
         open: &OpenCall,
         claim: Claim,
-        claimed_in: Term,
         notes: &mut Vec<Note>,
     ) -> Option<CallOutcome> {
-        let (doubt, wait) = match self.ask(ctx, claim, claimed_in) {
-            CallNews::Running => return None,
-            CallNews::Ended(outcome) => return Some(outcome),
-            CallNews::Released { may_have_arrived, wait, doubt } => (may_have_arrived.then_some(doubt), wait),
-            CallNews::Forgotten => (Some(Doubt::default()), Duration::ZERO),
-        };
-        if doubt.is_some() && !(claim.is_keyed && ctx.host.keyed_services.contains(&open.call.service)) {
+        let news = self.ask_all(ctx, claim.call, open.senders());
+        // The latest sender has allowed for the others' requests.
+        if let Some((_, CallNews::Ended(outcome))) = news.last() {
+            return Some(outcome.clone());
+        }
+        let may_repeat = claim.is_keyed && ctx.host.keyed_services.contains(&open.call.service);
+        let may_overlap = may_repeat && calling.version >= ProtocolVersion::SEVEN;
+        if news.iter().any(|(_, it)| it.is_open() && !(may_overlap && *it == CallNews::Silent)) {
+            return None;
+        }
+        let is_unsent = |(_, it): &(_, _)| matches!(it, CallNews::Released { may_have_arrived: false, .. });
+        if !may_repeat && !news.iter().all(is_unsent) {
             return Some(sender_is_lost());
         }
-        notes.push(self.claim(ctx, calling, claim.call, open, EarlierRequests { doubt, wait }));
+        notes.push(self.claim(ctx, calling, claim.call, open, news));
         None
     }
 
-    fn ask(&mut self, ctx: &mut Context, Claim { call, host, .. }: Claim, term: Term) -> CallNews {
+    fn ask_all(
+        &mut self,
+        ctx: &mut Context,
+        call: Seq,
+        senders: impl Iterator<Item = (HostId, Term)>,
+    ) -> Vec<(Term, CallNews)> {
+        senders.map(|(host, term)| (term, self.ask(ctx, call, host, term))).collect()
+    }
+
+    fn ask(&mut self, ctx: &mut Context, call: Seq, host: HostId, term: Term) -> CallNews {
         let now = ctx.now;
+        let new = Inquiry { ask_at: now, unanswered: 0, news: CallNews::Running };
+        let inquiry = self.inquiries.entry(term).or_insert(new);
         if host == ctx.host.id {
-            return ctx.senders().answer(now, host, call, term);
+            (inquiry.news, inquiry.unanswered) = (ctx.senders().answer(now, host, call, term), 0);
         }
-        let new = Inquiry { term, ask_at: now, unanswered: 0, news: CallNews::Running };
-        let inquiry = self.inquiry.get_or_insert(new);
-        if inquiry.news == CallNews::Running && ctx.is_due(inquiry.ask_at) {
-            if ASK_EVERY * inquiry.unanswered >= SENDER_LOST_AFTER {
+        if inquiry.news.is_open() && ctx.is_due(inquiry.ask_at) {
+            let silence = ASK_EVERY * inquiry.unanswered;
+            if silence >= if now < self.deadline { SENDER_LOST_AFTER } else { SENDER_SILENT_AFTER } {
                 return CallNews::Forgotten;
+            }
+            if silence >= SENDER_SILENT_AFTER {
+                inquiry.news = CallNews::Silent;
             }
             (inquiry.ask_at, inquiry.unanswered) = (now + ASK_EVERY, inquiry.unanswered + 1);
             ctx.wake_at(inquiry.ask_at);
-            ctx.send(host, PeerBody::AskCall(call, term));
+            if host != ctx.host.id {
+                ctx.send(host, PeerBody::AskCall(call, term));
+            }
         }
         inquiry.news.clone()
     }

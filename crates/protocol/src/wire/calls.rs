@@ -95,6 +95,15 @@ pub enum CallNews {
     /// The process that made the claim is gone.
     #[default]
     Forgotten,
+    /// A request is open, and has been silent for so long that a repeat is due. Only from version 7.
+    Silent,
+}
+
+impl CallNews {
+    /// Any other news is final.
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self, Self::Running | Self::Silent)
+    }
 }
 
 /// Whether a service may still be running an earlier request for a call. The default is that one was lost just now.
@@ -104,6 +113,12 @@ pub struct Doubt {
     pub age: Duration,
     /// The status of the conflict that has been counted as such a sign. More of the same are none.
     pub status: Option<u16>,
+}
+
+impl Doubt {
+    pub(crate) fn latest(self, other: Self) -> Self {
+        if other.age < self.age { other } else { self }
+    }
 }
 
 /// An effect that has long had no final answer. Later effects wait behind it.

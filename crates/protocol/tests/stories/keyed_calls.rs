@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use statite_protocol::{CallOutcome, Event, HttpAnswer, Input, RequestEnd};
 
-use crate::calls::{await_requests, calling, end, requests, status, told};
+use crate::calls::{await_requests, calling, end, refused, requests, status, told};
 use crate::stage::Stage;
 
 fn lost() -> RequestEnd {
@@ -31,13 +31,139 @@ fn a_call_is_repeated_under_one_key_after_a_lost_answer_or_silence() {
     }
 }
 
+/// Reports for so many seconds that the request with this place is getting through.
+fn upload(stage: &mut Stage, place: usize, seconds: usize) {
+    for _ in 0..seconds {
+        let (host, request) = &stage.requests[place];
+        stage.hosts[*host].inbox.push_back(Input::RequestMoved { session: request.session, id: request.id });
+        stage.run(1000);
+    }
+}
+
+/// H2720 and T2652.
+#[test]
+fn a_call_is_repeated_after_5_s_without_progress_and_no_sooner_wherever_the_session_is() {
+    for (moves, seconds) in [&[][..], &[1], &[1, 2], &[1, 0]].into_iter().flat_map(|it| [(it, 1), (it, 15)]) {
+        let (mut stage, _) = calling(&["call keyed"]);
+        moves.iter().for_each(|&host| stage.move_to(host));
+        upload(&mut stage, 0, seconds);
+        stage.run(3990);
+        assert_eq!(stage.requests.len(), 1);
+        stage.run(600);
+        assert_eq!(requests(&stage), [(0, 1), (moves.last().copied().unwrap_or(0), 1)]);
+        end(&mut stage, 1, status(201));
+        assert_eq!(told(&mut stage), "1: 201");
+    }
+}
+
 #[test]
 fn a_handover_repeats_nothing() {
     let (mut stage, _) = calling(&["call keyed"]);
     stage.move_to(1);
-    stage.run(15_000);
+    upload(&mut stage, 0, 15);
     end(&mut stage, 0, status(201));
     assert_eq!((told(&mut stage), stage.requests.len()), ("1: 201".into(), 1));
+}
+
+/// Host 0's request is open, and host 1 has repeated it.
+fn repeated_after_a_move() -> Stage {
+    let (mut stage, _) = calling(&["call keyed"]);
+    stage.move_to(1);
+    await_requests(&mut stage, 2);
+    stage
+}
+
+/// O2760.
+#[test]
+fn no_later_source_believes_what_may_be_said_of_a_key_that_the_first_is_still_running() {
+    let changes: [fn(&mut Stage); 5] = [
+        |_| (),
+        |stage| stage.move_to(2),
+        |stage| stage.move_to(0),
+        |stage| stage.kill(1),
+        |stage| {
+            stage.wanted = vec![3, 4, 5];
+            stage.move_to(3);
+            stage.run(3000);
+        },
+    ];
+    for (change, running) in changes.into_iter().flat_map(|it| [202, 409, 500].map(|status| (it, status))) {
+        let mut stage = repeated_after_a_move();
+        end(&mut stage, 1, status(running));
+        change(&mut stage);
+        for place in 2..12 {
+            await_requests(&mut stage, place + 1);
+            end(&mut stage, place, status(running));
+        }
+        assert_eq!(told(&mut stage), "");
+        end(&mut stage, 0, status(201));
+        assert_eq!(told(&mut stage), "1: 201");
+    }
+}
+
+#[test]
+fn an_earlier_sources_rejection_counts_only_once_the_repeat_has_ended() {
+    for (moves, repeats, expected) in
+        [(false, 201, "1: 201"), (true, 201, "1: 201"), (false, 500, "1: 422"), (true, 500, "1: 422")]
+    {
+        let mut stage = repeated_after_a_move();
+        if moves {
+            stage.move_to(2);
+        }
+        end(&mut stage, 0, status(422));
+        stage.run(20_000);
+        assert_eq!((told(&mut stage), stage.requests.len()), ("".into(), 2));
+        end(&mut stage, 1, status(repeats));
+        assert_eq!((told(&mut stage), stage.requests.len()), (expected.into(), 2));
+    }
+}
+
+#[test]
+fn an_earlier_sources_conflict_may_be_due_to_the_repeat() {
+    let mut stage = repeated_after_a_move();
+    end(&mut stage, 1, status(422));
+    end(&mut stage, 0, status(409));
+    await_requests(&mut stage, 3);
+    end(&mut stage, 2, status(422));
+    assert_eq!(told(&mut stage), "1: 422");
+}
+
+/// T2603.
+#[test]
+fn a_killed_source_holds_a_call_up_for_under_2_s_although_it_may_only_be_cut_off_for_5() {
+    for (answer, seconds) in [(201, 0..2), (202, 5..12)] {
+        let (mut stage, _) = calling(&["call keyed", "call keyed"]);
+        let start = stage.now;
+        stage.kill(0);
+        while stage.requests.last().unwrap().1.number.0 == 1 {
+            let latest = stage.requests.len() - 1;
+            end(&mut stage, latest, status(answer));
+            assert!(stage.now < start + 20_000);
+        }
+        assert!(seconds.contains(&((stage.now - start) / 1000)), "{}", stage.now - start);
+        assert_eq!(told(&mut stage), format!("1: {answer}"));
+    }
+}
+
+#[test]
+fn a_killed_source_does_not_put_off_a_deadline() {
+    for call in ["call keyed 2000", "call orders 2000"] {
+        let (mut stage, _) = calling(&[call]);
+        stage.kill(0);
+        stage.run(2000);
+        (1..stage.requests.len()).for_each(|place| end(&mut stage, place, lost()));
+        stage.run(400);
+        assert_eq!(told(&mut stage), "1: unknown");
+    }
+}
+
+#[test]
+fn a_request_that_never_connects_is_not_sent_although_it_was_repeated_after_a_move() {
+    let (mut stage, _) = calling(&["call keyed 7000"]);
+    stage.move_to(1);
+    stage.run(7000);
+    (0..2).for_each(|place| end(&mut stage, place, refused()));
+    assert_eq!((told(&mut stage), stage.requests.len()), ("1: not sent".into(), 2));
 }
 
 /// H1808.
