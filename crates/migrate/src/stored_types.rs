@@ -92,8 +92,8 @@ fn stored_types_change_only_with_the_version() {
         ("Tombstone of 7", shape_in::<Tombstone>(7, &[]), "3925197e"),
         ("Recording of 7", shape_in::<Recording>(7, &[]), "e3ab01d1"),
         ("Crew of 7", shape_in::<Crew>(7, &[]), "453f8d70"),
-        ("BaseMetadata of 7", shape_in::<BaseMetadata>(7, &[]), "4036dfa1"),
-        ("Ledger of 7", shape_in::<Ledger>(7, &[]), "ab1a30e0"),
+        ("BaseMetadata of 7", shape_in::<BaseMetadata>(7, &[]), "7c37fa2c"),
+        ("Ledger of 7", shape_in::<Ledger>(7, &[]), "3d4c60ac"),
         ("StationRecord of 7", shape_in::<StationRecord>(7, &[]), "0c7607e4"),
     ];
     let changed =

@@ -150,6 +150,8 @@ fn a_killed_source_does_not_put_off_a_deadline() {
     for call in ["call keyed 2000", "call orders 2000"] {
         let (mut stage, _) = calling(&[call]);
         stage.kill(0);
+        // The stage's wall clocks stand still, so the deadline counts from the election.
+        stage.run_until("a source is elected", |stage| stage.source().is_some());
         stage.run(2000);
         (1..stage.requests.len()).for_each(|place| end(&mut stage, place, lost()));
         stage.run(400);

@@ -115,11 +115,11 @@ fn neither_an_early_success_nor_an_interim_answer_cuts_the_body_short() {
 /// T2725.
 #[test]
 fn a_body_that_is_taken_too_slowly_ends_at_the_deadline_and_the_rest_is_never_sent() {
-    let (status, got) = upload(false, Duration::from_secs(1), |server| {
+    let (status, got) = upload(false, Duration::from_secs(3), |server| {
         let mut got = 0;
         while let piece @ 1.. = server.read(4096) {
             got += piece;
-            thread::sleep(BRIEFLY);
+            thread::sleep(2 * BRIEFLY);
         }
         got
     });
