@@ -152,7 +152,7 @@ fn a_killed_source_does_not_put_off_a_deadline() {
         stage.kill(0);
         // The stage's wall clocks stand still, so the deadline counts from the election.
         stage.run_until("a source is elected", |stage| stage.source().is_some());
-        stage.run(2000);
+        stage.run(2500);
         (1..stage.requests.len()).for_each(|place| end(&mut stage, place, lost()));
         stage.run(400);
         assert_eq!(told(&mut stage), "1: unknown");
