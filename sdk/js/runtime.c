@@ -94,7 +94,7 @@ static uint64_t memory_limit;
 static uint64_t large_bytes;
 /* This turn has run out of time once, and a collection takes most of that. So it makes none unless memory is short. */
 static bool lacks_time;
-/* It has run out of time once, and so many more collections fit in half of that. Later ones are made further apart. */
+/* It has run out of time once, and so many more collections fit in half of that, besides one that is put off. */
 static bool counts_collections;
 static uint64_t collections_left;
 
@@ -626,10 +626,12 @@ void statite_collect(void) {
     uint64_t turn_time = UINT64_MAX, began = statite_clock();
     statite_payload(&turn_time, sizeof turn_time);
     bool is_typical = collect(js);
-    collections_left = turn_time / 2 / (statite_clock() - began + 1);
-    lacks_time = is_typical && !collections_left;
+    uint64_t fitting = turn_time / 2 / (statite_clock() - began + 1);
+    lacks_time = is_typical && !fitting;
+    collections_left = fitting ? fitting - 1 : 0;
     counts_collections = is_typical && !lacks_time && turn_time != UINT64_MAX;
     if (!lacks_time) collect_as_usual(js);
+    if (counts_collections && !collections_left) put_off_collection(js, memory_limit);
     large_bytes = 0;
     collect_in_time(0);
     if (counts_collections) has_new_threshold(js);

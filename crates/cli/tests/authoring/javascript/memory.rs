@@ -1,5 +1,6 @@
 //! A turn that runs out of memory is tried once more, after a collection (O100).
 
+use statite_membrane::{Reading, readings};
 use statite_protocol::{Entry, EntryKind};
 
 use super::*;
@@ -79,4 +80,29 @@ fn wasm_toolchain_garbage_makes_way_for_a_timer_too() {
         "it = null; setTimeout(() => (++kept[0], 'x'.repeat(3 << 20)))",
         "if (kept[0] != 1) throw kept[0]",
     ]);
+}
+
+/// O3261. The collection is replayed with other readings of the clock, so that the machine's speed does not matter.
+#[test]
+#[ignore = "needs a WebAssembly toolchain: run `cargo xtask test-apps`"]
+fn wasm_toolchain_garbage_of_half_the_memory_takes_at_most_half_of_a_second_try() {
+    const COUNTS_COLLECTIONS: &str = "
+        const doomed = () => { const it = []; it.push(it); return new WeakRef(it) };
+        let [weak, count] = [doomed(), 0];
+        for (let n = 0; n < 128; n++) if (litter(1 << 16), !weak.deref()) weak = doomed(), count++;
+        statite.send(client, `${count}`)";
+    let turn_time = LITTERER.bundle().manifest().limits.turn_time.as_nanos() as u64;
+    for percent in [60, 45, 20, 15] {
+        let mut app = Moving::start_on(&LITTERER, String::new());
+        let (image, host) = (app.unmoved.image().unwrap(), Box::new(Host(BUILT.clone())));
+        let (mut source, mut tape) = (Wasm::restore(&LITTERER, image, host).unwrap(), Vec::new());
+        let collection = Event::Timer { id: source.collection_timer().unwrap() };
+        source.set_lacked_time(true);
+        source.record(&collection, &mut tape, &mut Vec::new()).unwrap();
+        let Some(Reading::Clock(began)) = readings(&tape).next() else { panic!("{tape:?}") };
+        *tape.last_chunk_mut().unwrap() = (began + turn_time / 100 * percent).to_le_bytes();
+        app.unmoved.replay(&collection, &tape, &mut Vec::new()).unwrap();
+        let count: u64 = app.run(COUNTS_COLLECTIONS).unwrap().parse().unwrap();
+        assert_eq!(count, 50 / percent, "if each takes {percent}% of the turn");
+    }
 }
