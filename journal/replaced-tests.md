@@ -391,3 +391,8 @@ Another model judged the old control wrong, and a first replacement, whose frame
 
 That story moved the session, left a keyed request silent for 15 s, and demanded no repeat, which is [T2652](bugs/t2652-handover-stops-a-calls-repeats.md) itself. Its request now reports progress for those 15 s, and the demand is the same.
 A new story demands no repeat before 5 s of silence and one within 5.6, after none, one or two moves. Nobody else has checked this change.
+
+## A backlog that does not fit its link
+
+`a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).
+`…_is_held_to_its_floor_and_catches_up_once_it_does` has the same link. It demands 750 to 950 inputs a second of a client that offers 500, so it fails without the floor and without the pacer. Its limit on catching up is unchanged, but the backlog is by then smaller. No other model has checked it yet.
