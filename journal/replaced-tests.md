@@ -399,6 +399,11 @@ No other model has checked these yet.
 | `the_buffer_is_compacted_once_most_of_it_is_settled_and_then_given_back` | It named the capacity of one buffer, which allowed twice the items and 256 KiB. Its replacement allows the items and 192 KiB, after each of 200 steps, and also checks every item |
 | Tests of `in_the_way`, `MemoryBudget`, sizes after a restart, and unloaded assets | They pass or read a `Charge` or an `AssetPack` in place of a number. Values and demands are the same |
 
+## A handover repeats nothing
+
+That story moved the session, left a keyed request silent for 15 s, and demanded no repeat, which is [T2652](bugs/t2652-handover-stops-a-calls-repeats.md) itself. Its request now reports progress for those 15 s, and the demand is the same.
+A new story demands no repeat before 5 s of silence and one within 5.6, after none, one or two moves. Nobody else has checked this change.
+
 ## A backlog that does not fit its link
 
 `a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).
