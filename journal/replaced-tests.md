@@ -394,7 +394,7 @@ No other model has checked these yet.
 
 | Test | Change |
 |---|---|
-| T2703's cases | Hosts with no room for the assets now decline the session (T2700), so it could not be created. It is created with the large limit, and the small hosts are restarted with theirs. The demands are unchanged |
+| T2703's cases | Hosts with no room for the assets now decline the session (T2700), so it could not be created. It is created with the large limit, and the small hosts are restarted with theirs. The demands are kept. With this set-up `58693543` serves `both_followers` between failures, so **that no longer shows the stall**. It now also demands that no bases keep coming |
 | T2705's case | Its set-up failed if the machine stalled during the burst. The client now has at most seven inputs waiting, so no backlog can outlast it. In place of the two checks of the clock, the set-up checks that the estimate is over twice the hosts' limit. The demand is unchanged |
 | `the_buffer_is_compacted_once_most_of_it_is_settled_and_then_given_back` | It named the capacity of one buffer, which allowed twice the items and 256 KiB. Its replacement allows the items and 192 KiB, after each of 200 steps, and also checks every item |
 | Tests of `in_the_way`, `MemoryBudget`, sizes after a restart, and unloaded assets | They pass or read a `Charge` or an `AssetPack` in place of a number. Values and demands are the same |
