@@ -233,6 +233,11 @@ impl World {
         if let Some(&(source, _)) = self.survey(id).source() {
             let (from, to) = (Ends::HOSTS, Ends::of([End::Host(source)]));
             self.network.impose(Rule { from, to, packet_fault: PacketFault::Hold, only: None, until });
+            for at in 0..self.sessions.len() {
+                if self.survey(self.sessions[at].id).source().is_some_and(|it| it.0 == source) {
+                    self.sessions[at].called_unheard = self.sessions[at].called;
+                }
+            }
         }
         let kind = if broadcast { app::LARGE_TO_ALL } else { app::LARGE };
         (0..BURST_INPUTS).for_each(|_| self.offer_one(index, 0, kind));

@@ -24,6 +24,8 @@ pub(crate) struct Session {
     pub sink: Sink,
     /// The last effect that any host has called, or the one before if that call was lost.
     pub called: Seq,
+    /// The last that had been called when its source heard no other host.
+    pub called_unheard: Seq,
     /// Set once the session has been asked to end, or is about to be.
     pub planned_end: Option<PlannedEnd>,
     /// From when the operator asks for a close, and whether by force.
@@ -64,6 +66,7 @@ impl Session {
             oracle,
             sink: Sink::default(),
             called: Seq(0),
+            called_unheard: Seq(0),
             planned_end: None,
             closes: None,
             unconfirmed_since: None,
