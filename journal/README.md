@@ -92,6 +92,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Not collapsing](not-collapsing.md) | A crew that is all late replaces nobody for being slow |
 | [Sharing links](sharing-links.md) | Sources tell each other what they will send, bases queue for a busy link, and a session's state and log cross a thin link once |
 | [One judge of moves](one-judge-of-moves.md) | Rules only give reasons to leave. One place decides, and waits longer after each move that did not help |
+| [Moves at the limits](moves-at-the-limits.md) | A host that is swamped for a moment keeps its sessions, and trouble that comes in bursts is remembered |
 
 ## Running apps
 

@@ -387,6 +387,13 @@ So it failed whenever collections were quick, as in two runs of CI that allowed 
 The control now also times the filling. It has its old input, share and demand if that time fits in the limit with a quarter to spare, and otherwise the bug's own share of 0.4. **On such a machine it tests nothing that the bug's case does not.**
 Another model judged the old control wrong, and a first replacement, whose frames had no cycle, weaker. It asked for a limit that is set against the filling too, and has not seen this one. A share of 0.15 showed [O3261](bugs/o3261-second-try-fails-between-two-rules.md).
 
+## The count of `half-pass.toml`, and the simulator's repeated effects
+
+No other model has checked these two yet.
+
+- `half-pass.toml` expected 750 handovers, a figure copied from `plane-pass.toml`, whose 200 sessions make 800. Its own 100 sessions can make only 400, so it could never pass. It expects 375, the same share.
+- In a calm seed the simulator forbade any repeat of an effect, although its own burst cuts a source off for 300 ms ([T5](bugs/t5-failing-seeds.md)). A repeat is now allowed only of effects that had been called by the end of that. All later ones, and those of other sources, are checked as before.
+
 ## A backlog that does not fit its link
 
 `a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).

@@ -27,3 +27,8 @@ The first thing to find is whether those moves cause the wait or only follow a s
 
 ## At `db4fd50d`
 Three runs of 125 s, through one pass, had no refusal, where `3b93b6a9` had 6, 6 and none. They [paused for 78 to 99 ms at p95](../where-the-time-goes.md#against-3b93b6a9). The scenario has not been run whole.
+
+## The bursts of moves
+Those are fixed. The limping rule took a live thread's own long rounds for stalls, and all of a host's sessions left as the spell ended. The wait was mostly the spell's, and counted as their pause.
+[Short waits must now last for 3 s](../moves-at-the-limits.md), and sessions then leave one by one. The story is `a_source_that_is_swamped_for_a_moment_stays`.
+One run since had no such move, and paused for 77 ms at p95. That is still far above the limit of 10, so the bug stays open.

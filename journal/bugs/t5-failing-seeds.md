@@ -83,3 +83,11 @@ A model ran 8,000 seeds from 71300000000, and eight failed. None loses an input,
 | 71300006527, 71300006568 | A client is refused after a single fault |
 
     statite sim --seed 71300006706
+
+Two have since been traced, with that build.
+
+- **The effect that was called again had a fault behind it.** To make outputs pile up, the simulator's burst holds every packet from other hosts to the source for 300 ms. Timeouts are now shorter than that, so the followers elected another source, which could not reach the first, and called its last effect again under the same key.
+  That is as promised. The check had not counted the held packets as a fault. It now allows a repeat only of effects that had been called by the time such a source could hear again.
+- In 71300006568 the voter that is being removed wins, and a second election is needed, as in 930089644 above.
+
+After [the changes to moves](../moves-at-the-limits.md), one of 3,000 seeds from 81000000 failed: in 81000683 a client is refused after a single fault.

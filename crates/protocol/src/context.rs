@@ -65,7 +65,7 @@ pub(crate) struct Host {
     pub sync_times: SyncTimes,
     pub delays: Delays,
     pub unsteadiness: Unsteadiness,
-    /// One of its sources has left to make room for jobs, so no other does until then.
+    /// One of its sources has left to make room for the others, so no other does until then.
     pub makes_room_until: Time,
     /// This host's speed, once it has run a trial.
     pub speed: Option<SpeedReport>,

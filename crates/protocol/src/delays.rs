@@ -13,7 +13,7 @@ pub(crate) const LEAST_STALL: Duration = Duration::from_millis(10);
 
 const LATENESS_SPAN: Duration = Duration::from_secs(4);
 /// Less than this is ordinary, and more is an outage and no measure of anything.
-const LEAST_LATENESS: Duration = Duration::from_millis(40);
+pub(crate) const LEAST_LATENESS: Duration = Duration::from_millis(40);
 const MOST_LATENESS: Duration = Duration::from_secs(1);
 /// On overloaded hosts the longest waits are this many times the usual ones.
 const GRACE_PER_LATENESS: u32 = 20;

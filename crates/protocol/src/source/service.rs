@@ -8,6 +8,9 @@
 //! processor or its links, over twice as long as they would have at that voter's worst in the last second or two. It goes
 //! once such waits add up to 240 ms. One stall is never enough, and waiting for a core does not count.
 //!
+//! That is so only if single waits are long. A host with too much to do has many short ones, as its own rounds lengthen,
+//! and that mostly passes within a second. So those must last for 3 s, and its sessions then leave one by one.
+//!
 //! A follower limps if it would have to leave by the same rule: its stalls are that long, and keep delaying its reports.
 
 use std::time::Duration;
@@ -23,6 +26,12 @@ use crate::{HOT, MemberId, Time};
 const LATE: Duration = Duration::from_millis(20);
 /// A source limps once the avoidable waits beyond that add up to this. So the worse it is, the sooner it goes.
 const PATIENCE: Duration = Duration::from_millis(240);
+/// Single waits are long once what they take beyond the first adds up to the second. A stall counts as at most the
+/// third, so it takes five.
+const SHORT_WAIT: Duration = Duration::from_millis(35);
+const LONG_WAITS: Duration = Duration::from_millis(70);
+const LONG_STALL: Duration = Duration::from_millis(50);
+const SHORT_WAITS_LAST: Duration = Duration::from_secs(3);
 /// Any host stalls now and then, so one stall is never enough.
 const MOST_FOR_A_STALL: Duration = Duration::from_millis(200);
 /// When an app's turns become longer, the source sees so first. So it takes their least time in this many ticks, in which
@@ -47,32 +56,46 @@ struct Waits {
 }
 
 impl Waits {
-    /// By how many seconds these exceed the `other`'s, and are noticeable. Causes are compared one by one, since a long
+    /// By how many seconds these exceed the `other`'s: the stall, and the rest. Causes are compared one by one, since a long
     /// queue takes long on any host, and would hide the stalls that have caused it.
-    ///
-    /// The process has `stalled` for so long in the `span` since the last tick, of which `self` has the last stall. If that
-    /// is most of it, an input meets another stall before it is answered, and a queue may be growing. So all of it counts.
-    fn beyond(self, other: Self, stalled: Duration, span: Duration) -> f32 {
+    fn beyond(self, other: Self) -> (f32, f32) {
         let gain = |own: Duration, theirs: Duration, most: Duration| {
             own.saturating_sub(theirs.saturating_mul(2)).min(most).as_secs_f32()
                 - theirs.saturating_sub(own.saturating_mul(2)).as_secs_f32()
         };
-        let stall = gain(self.stall, other.stall, MOST_FOR_A_STALL);
+        let rest = gain(self.turns, other.turns, PATIENCE / 2) + gain(self.links, other.links, PATIENCE / 2);
+        (gain(self.stall, other.stall, MOST_FOR_A_STALL), rest)
+    }
+
+    /// The process has `stalled` for so long in the `span` since the last tick, of which `self` has the last stall. If that
+    /// is most of it, an input meets another stall before it is answered, and a queue may be growing. So all of it counts.
+    fn gain(self, other: Self, stalled: Duration, span: Duration) -> Gain {
+        let (stall, rest) = self.beyond(other);
         let hardly_runs = stall > 0.0 && 4 * stalled > 3 * span;
         let times = if hardly_runs { stalled.div_duration_f32(self.stall) } else { 1.0 };
-        let stall = (times * stall).min(MOST_FOR_A_STALL.as_secs_f32());
-        stall + gain(self.turns, other.turns, PATIENCE / 2) + gain(self.links, other.links, PATIENCE / 2)
-            - if hardly_runs { 0.0 } else { LATE.as_secs_f32() }
+        let unnoticed = if hardly_runs { 0.0 } else { LATE.as_secs_f32() };
+        Gain {
+            all: (times * stall).min(MOST_FOR_A_STALL.as_secs_f32()) + rest - unnoticed,
+            long: stall.min(LONG_STALL.as_secs_f32()) + rest - SHORT_WAIT.as_secs_f32(),
+        }
     }
+}
+
+/// The seconds of waiting that a move would save: all that is noticeable, and what makes single waits long.
+#[derive(Clone, Copy, Default)]
+struct Gain {
+    all: f32,
+    long: f32,
 }
 
 #[derive(Default)]
 pub(super) struct Service {
     sampled_at: Time,
     turn_times: [Duration; TURN_TICKS],
-    /// The sum of the avoidable waits, in seconds, and when it was last zero.
-    waited: f32,
+    /// The sum of the avoidable waits, when it was last zero, and for how long in this term it has not been.
+    waited: Gain,
     well_at: Time,
+    waited_for: Duration,
     /// The follower that gained most when any last did.
     better: Option<MemberId>,
     /// The followers that have reported, and whose stalls and links are not far worse than this host's.
@@ -83,7 +106,27 @@ pub(super) struct Service {
 impl Service {
     /// The follower to hand over to now, if the source limps.
     pub fn better_source(&self) -> Option<MemberId> {
-        self.better.filter(|_| self.waited >= PATIENCE.as_secs_f32())
+        let is_worth_it = self.has_long_waits() || self.waited_for > SHORT_WAITS_LAST;
+        self.better.filter(|_| self.waited.all >= PATIENCE.as_secs_f32() && is_worth_it)
+    }
+
+    pub fn has_long_waits(&self) -> bool {
+        self.waited.long >= LONG_WAITS.as_secs_f32()
+    }
+
+    /// `gain` is `None` if no follower could serve.
+    fn note(&mut self, now: Time, span: Duration, gain: Option<Gain>) {
+        let gain = gain.unwrap_or(Gain { all: -LATE.as_secs_f32(), long: -LATE.as_secs_f32() });
+        // The room above each limit keeps the finding for the few ticks that a fence may need.
+        let sum = |waited: f32, limit: Duration| waited.clamp(0.0, (limit + PATIENCE / 2).as_secs_f32());
+        self.waited = Gain {
+            all: sum(self.waited.all + gain.all, PATIENCE),
+            long: sum(self.waited.long + gain.long.max(-LATE.as_secs_f32()), LONG_WAITS),
+        };
+        if self.waited.all == 0.0 {
+            self.well_at = now;
+        }
+        self.waited_for = if self.waited.all == 0.0 { Duration::ZERO } else { self.waited_for + span };
     }
 
     pub fn limps(&self, follower: MemberId) -> bool {
@@ -122,7 +165,7 @@ impl Source {
             links: voters().filter_map(lateness).min().unwrap_or_default(),
         };
 
-        let stalled = ctx.host.delays.stalls_after(sampled_at).sum();
+        let (stalled, span) = (ctx.host.delays.stalls_after(sampled_at).sum(), now.since(sampled_at));
         // A host that sets before this one may have the session back would only make it move twice.
         let least_window = self.placement.window(ctx.host.id, now).clamp(WORTH_A_MOVE, NO_RETURN_FOR);
         let gain = |(it, follower): (MemberId, &Follower)| {
@@ -144,9 +187,9 @@ impl Source {
                 && !report.has_fled
                 && !report.is_paused
                 && !report.is_disk_stalled;
-            could_serve.then(|| (it, own.beyond(theirs, stalled, now.since(sampled_at)), is_news))
+            could_serve.then(|| (it, own.gain(theirs, stalled, span), is_news))
         };
-        let best = voters().filter_map(gain).max_by(|a, b| a.1.total_cmp(&b.1));
+        let best = voters().filter_map(gain).max_by(|a, b| a.1.all.total_cmp(&b.1.all));
         let usual = 2 * (ctx.host.delays.stall(now) + own.links);
         let limps = |&(it, follower): &(MemberId, &Follower)| {
             let stall = follower.report.as_ref().map(|it| it.delays.stall);
@@ -161,12 +204,33 @@ impl Source {
         if own.links > LATE {
             service.pings_until = now + PINGS_FOR;
         }
-        let gain = best.map_or(-LATE.as_secs_f32(), |(_, gain, _)| gain);
-        // The room above the limit keeps the finding for the few ticks that a fence may need.
-        service.waited = (service.waited + gain).clamp(0.0, 1.5 * PATIENCE.as_secs_f32());
-        if service.waited == 0.0 {
-            service.well_at = now;
-        }
+        service.note(now, span, best.map(|it| it.1));
         service.better = best.filter(|it| it.2).map(|(it, ..)| it);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::HostId;
+    use crate::fixtures::ms;
+
+    /// After how many milliseconds a source that runs only once in each `round` should leave, and whether its waits are long.
+    fn leaves(round: u64) -> (u64, bool) {
+        let stall = Duration::from_millis(round);
+        let well = Waits { stall: Duration::ZERO, turns: Duration::ZERO, links: Duration::ZERO };
+        let mut service = Service { better: Some(MemberId::new(HostId(1), 0)), ..Service::default() };
+        let tick = round * 25_u64.div_ceil(round);
+        let span = Duration::from_millis(tick);
+        let at = (1..1000).map(|ticks| ticks * tick).find(|&now| {
+            service.note(ms(now), span, Some(Waits { stall, ..well }.gain(well, span, span)));
+            service.better_source().is_some()
+        });
+        (at.expect("it leaves"), service.has_long_waits())
+    }
+
+    #[test]
+    fn short_waits_must_last_for_seconds_and_long_ones_for_five_stalls() {
+        assert_eq!([12, 30, 50, 200].map(leaves), [(3024, false), (3030, false), (250, true), (1000, true)]);
     }
 }

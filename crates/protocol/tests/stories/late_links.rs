@@ -36,6 +36,17 @@ fn a_client_that_is_late_to_every_host_soon_stops_moving_its_session() {
     }
 }
 
+/// T3382. It shows no progress, like one that gets nothing.
+#[test]
+fn so_does_an_idle_one() {
+    for lag in [400, 800] {
+        let mut stage = Stage::serving();
+        (stage.client_idle, stage.ground_links.lag) = (true, [[lag; 2]; 6]);
+        stage.run(50_000);
+        assert!(moves(&stage).len() <= 2, "{lag} ms late, it moved to {:?}", moves(&stage));
+    }
+}
+
 /// T2621 and T2622.
 #[test]
 fn a_source_whose_ground_link_is_late_is_left_once_and_nobody_is_refused() {

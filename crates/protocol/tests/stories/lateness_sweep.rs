@@ -96,11 +96,7 @@ fn run(fault: &Fault) -> (usize, usize, bool) {
         fault.impose(&mut stage, elapsed);
         stage.run(1);
     }
-    stage.run(5000);
-    stage.worst_wait = 0;
-    stage.run(1000);
-    let voters = stage.source().and_then(|it| stage.voters(it));
-    let is_whole = stage.backlog() < 25 && stage.worst_wait < 50 && !stage.is_refused() && voters.is_some();
+    let is_whole = stage.is_whole_after(5000);
     let (moved, refused) = (moves(&stage).len(), stage.refusals.len());
     // A refusal is due if no host can serve a new input within 2 s.
     let may_refuse = fault.place == Place::EveryHostToGround;

@@ -64,6 +64,21 @@ fn a_source_that_hardly_runs_hands_over_within_six_stalls() {
     assert_eq!(fences(&stage), [MoveCause::TooSlow]);
 }
 
+/// T22: a live thread whose own rounds are long. The move would come as the spell ends, and all of the host's sessions
+/// would make it together.
+#[test]
+fn a_source_that_is_swamped_for_a_moment_stays() {
+    for (round, lasts) in [(36, 1500), (37, 800), (40, 400), (45, 280)] {
+        let mut stage = Stage::serving_with_long_timeouts();
+        stage.run(2500);
+        for elapsed in 0..3 * (lasts + 1000) {
+            stage.hosts[0].frozen = elapsed % (lasts + 1000) < lasts && elapsed % (lasts + 1000) % round > 0;
+            stage.run(1);
+        }
+        assert_eq!((fences(&stage), stage.source()), (vec![], Some(0)), "with rounds of {round} ms");
+    }
+}
+
 #[test]
 fn a_source_whose_slow_disk_delays_nobody_stays() {
     let mut stage = Stage::serving();

@@ -57,6 +57,7 @@ mod slow_hosts;
 mod slow_links;
 mod stage;
 mod stalls;
+mod starvation_sweep;
 mod stations;
 mod status;
 mod suspensions;

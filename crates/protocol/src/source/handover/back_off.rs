@@ -3,6 +3,9 @@
 //! A move has helped once its successor has been free of the same [`Trouble`] for a while. Until then it is counted,
 //! and each fence carries the counts on. Each trouble has its own, so that a late station does not hold a session on a
 //! host that limps.
+//!
+//! A starved machine on the ground is late in bursts, with seconds of calm between them. So complaints that have outlasted
+//! a move are forgotten only after a calm as long as the stay.
 
 use std::time::Duration;
 
@@ -13,6 +16,8 @@ use crate::wire::FutileMoves;
 const FIRST_STAY: Duration = Duration::from_secs(30);
 /// After one, the session must be well for this long. So trouble that comes and goes is soon counted as lasting.
 const FIRST_CALM: Duration = Duration::from_secs(3);
+/// A count from this one on shows that some move was futile. A lower one may only be waiting for its calm.
+const PROVED_FUTILE: u8 = 2;
 /// Each wait doubles with every further move, up to so many.
 const MOST_MOVES: u8 = 4;
 
@@ -41,14 +46,26 @@ impl BackOff {
         let at = trouble as usize;
         if is_present {
             self.troubled_at[at] = now;
-        } else if now.since(self.troubled_at[at]) >= self.calm(trouble) {
+        } else if now.since(self.troubled_at[at]) >= self.forgotten_after(trouble) {
             self.moves.0[at] = 0;
         }
     }
 
-    /// Trouble that comes after so long without it is new, and no earlier move counts against it.
+    /// An outage that comes after so long without trouble is new, and no earlier move counts against it.
     pub fn calm(&self, trouble: Trouble) -> Duration {
         self.doubled(trouble, FIRST_CALM)
+    }
+
+    /// The same for service that is only poor.
+    pub fn forgotten_after(&self, trouble: Trouble) -> Duration {
+        let comes_in_bursts = trouble == Trouble::Unheard && self.moves.0[trouble as usize] >= PROVED_FUTILE;
+        self.doubled(trouble, if comes_in_bursts { FIRST_STAY } else { FIRST_CALM })
+    }
+
+    /// This source has the trouble too, so if the session came here because of it, that was futile.
+    pub fn confirm(&mut self, trouble: Trouble) {
+        let moves = &mut self.moves.0[trouble as usize];
+        *moves = if *moves == 0 { 0 } else { PROVED_FUTILE.max(*moves) };
     }
 
     /// The trouble was there before this source could serve, so its arrival has been a futile move.

@@ -30,9 +30,8 @@ const LONGEST_IN_STEP_WAIT: Duration = Duration::from_millis(1500);
 const LONGEST_SYNC_WAIT: Duration = Duration::from_millis(40);
 /// With less than this of its window left, a source no longer waits for its successor to recover.
 const LAST_WINDOW: Duration = Duration::from_millis(1500);
-/// Sessions that starve each other's jobs all notice at once. So a host sends one away, and then gives the others, and
-/// its peers' reports of room, this long to show the effect.
-const ROOM_SHOWS_WITHIN: Duration = Duration::from_secs(5);
+/// A follower's load must be less than this much of a saturated source's, since the two are measured at different times.
+const FASTER: f32 = 0.9;
 
 /// A voter that could take a fence now.
 struct Candidate<'a> {
@@ -118,8 +117,8 @@ impl Handover {
             self.phase = Phase::Waiting { possible_since, about_to_stop_since: None };
             return;
         };
-        if reason == Some(Reason::StarvedJobs) {
-            ctx.host.makes_room_until = now + ROOM_SHOWS_WITHIN;
+        if let Some(span) = reason.and_then(Reason::makes_room_within) {
+            ctx.host.makes_room_until = now + span;
         }
         self.leaves_for = reason.and_then(Reason::trouble);
         self.phase = Phase::Stopping { to, why, since: now, possible_since };
@@ -128,10 +127,10 @@ impl Handover {
 
     pub(super) fn may_act_on(&self, ctx: &Context, reason: Reason) -> bool {
         let has_waited = reason.trouble().is_none_or(|it| self.back_off.allows_move(ctx.now, it));
-        let has_turn = reason != Reason::StarvedJobs || ctx.now >= ctx.host.makes_room_until;
+        let has_turn = reason.makes_room_within().is_none() || ctx.now >= ctx.host.makes_room_until;
         // Moves that were futile for one client say nothing of another, which was served well meanwhile.
-        let is_new =
-            reason == Reason::Late && self.complaints.any_new(ctx.now, self.back_off.calm(Trouble::Unheard));
+        let is_new = reason == Reason::Late
+            && self.complaints.any_new(ctx.now, self.back_off.forgotten_after(Trouble::Unheard));
         reason.must_leave() || is_new || (has_waited && has_turn)
     }
 
@@ -161,7 +160,9 @@ impl Handover {
         if is_ordered || self.relief.is_some_and(Reason::must_leave) {
             Some(advised)
         } else if advised.is_sound {
-            self.relief.is_none_or(|it| self.may_act_on(ctx, it)).then_some(advised)
+            let helps =
+                |reason| reason != Reason::Saturated || window <= LAST_WINDOW || self.is_faster(report);
+            self.relief.is_none_or(|it| self.may_act_on(ctx, it) && helps(it)).then_some(advised)
         } else if window <= LAST_WINDOW {
             let is_better = |it: &&Candidate| {
                 it.is_sound && it.window > WORTH_A_MOVE && !it.report.is_disk_stalled && !it.report.is_paused
@@ -171,6 +172,12 @@ impl Handover {
         } else {
             None
         }
+    }
+
+    /// Whether this source is still saturated, and that follower takes less time for the same turns. Where all wait for
+    /// cores alike, a move frees none.
+    fn is_faster(&self, follower: &Report) -> bool {
+        self.saturated_at.is_some_and(|own| follower.load.is_none_or(|it| it < FASTER * own))
     }
 
     /// The candidate that would be rid of this `reason`.
@@ -188,7 +195,7 @@ impl Handover {
                 it.hears_a_client && !is_disk_stalled && slow_disk_for.is_zero() && !is_paused
             }
             Reason::Unserved | Reason::Late => self.complaints.have_lasted_at(now, it.follower),
-            Reason::Limping(better) => it.id == better,
+            Reason::Limping(better) | Reason::Crowded(better) => it.id == better,
             _ => true,
         };
         let able = candidates.iter().filter(|it| it.window > 2 * URGENT_WINDOW).filter(would_help);

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::member::Member;
 use crate::source::Source;
 use crate::source::follower_tracker::Follower;
-use crate::timing::{HAND_OVER_AFTER_COMPLAINT, REPORT_LIFE};
+use crate::timing::{COMPLAIN_AFTER, HAND_OVER_AFTER_COMPLAINT, REPORT_LIFE};
 use crate::{ClientId, Seq, Term, Time};
 
 /// The term, acknowledgement and output that a client's hello names. `None` if its hellos do not get here.
@@ -34,6 +34,16 @@ struct Complaint {
     /// How far the client has got, and since when.
     progress: Progress,
     stuck_since: Time,
+    /// Since when it has lacked something. One that lacks nothing gets no further on the best of links.
+    owed_since: Option<Time>,
+}
+
+/// Whether the client may be waiting for word of this `term`, for an acknowledgement or for an output.
+fn is_owed(member: &Member, term: Term, client: ClientId) -> bool {
+    let produced = member.ledger().and_then(|it| Some(it.clients.outputs(it.clients.get(client)?).last()));
+    member.local_clients().get(&client).zip(produced).is_none_or(|(it, produced)| {
+        it.hello.term != term || it.hello.waiting > 0 || it.hello.outputs < produced
+    })
 }
 
 impl Complaints {
@@ -60,7 +70,10 @@ impl Complaints {
                 let earlier = self.clients.get(&client);
                 let stuck_since =
                     earlier.filter(|it| it.progress == progress).map_or(now, |it| it.stuck_since);
-                Some((client, Complaint { began: earlier.map_or(now, |it| it.began), progress, stuck_since }))
+                let owed_since = is_owed(member, source.term, client)
+                    .then(|| earlier.and_then(|it| it.owed_since).unwrap_or(now));
+                let began = earlier.map_or(now, |it| it.began);
+                Some((client, Complaint { began, progress, stuck_since, owed_since }))
             });
         self.clients = complaining.collect();
     }
@@ -74,6 +87,11 @@ impl Complaints {
         self.oldest.zip(self.able_since).is_some_and(|(oldest, able)| oldest < able + REPORT_LIFE)
     }
 
+    /// Whether a client complains to this source itself, although that has had the time to serve it.
+    pub fn any_own(&self, now: Time) -> bool {
+        self.clients.values().any(|it| it.progress.is_some()) && self.age(now, Time::ZERO) > COMPLAIN_AFTER
+    }
+
     /// Whether this follower has heard one for long enough.
     pub fn have_lasted_at(&self, now: Time, follower: &Follower) -> bool {
         follower.unserved_since.is_some_and(|since| self.age(now, since) > HAND_OVER_AFTER_COMPLAINT)
@@ -82,6 +100,12 @@ impl Complaints {
     /// The longest that a client has got no further, among those that complain after so long a `calm`.
     pub fn stuck_for(&self, now: Time, calm: Duration) -> Duration {
         self.after(calm).map(|it| self.age(now, it.stuck_since)).max().unwrap_or_default()
+    }
+
+    /// The longest that any client has got none of what it lacks.
+    pub fn starved_for(&self, now: Time) -> Duration {
+        let since = self.clients.values().filter_map(|it| Some(it.owed_since?.max(it.stuck_since)));
+        since.map(|it| self.age(now, it)).max().unwrap_or_default()
     }
 
     /// Whether one that came after so long a `calm` has lasted long enough.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::Handover;
 use super::back_off::Trouble;
 use crate::context::Context;
+use crate::delays::LEAST_LATENESS;
 use crate::member::Member;
 use crate::source::Source;
 use crate::source::load::Load;
@@ -34,6 +35,8 @@ pub(super) enum Reason {
     Late,
     /// Inputs would wait far less at this follower.
     Limping(MemberId),
+    /// The same, but each waits only a little, as when the host has too many sessions.
+    Crowded(MemberId),
     /// Inputs arrive faster than it can run them.
     Saturated,
     /// Its jobs wait for a core, and a hot member has room for them.
@@ -49,12 +52,22 @@ impl Reason {
         matches!(self, Self::Setting | Self::Cold | Self::BackedUp | Self::Stopping | Self::Unserved)
     }
 
+    /// Sessions that are in each other's way all notice at once, and would be so again on the next host. So a host sends one
+    /// away, and then gives the others, and its peers' reports, this long to show the effect.
+    pub fn makes_room_within(self) -> Option<Duration> {
+        match self {
+            Self::Crowded(_) => Some(Duration::from_millis(250)),
+            Self::StarvedJobs => Some(Duration::from_secs(5)),
+            _ => None,
+        }
+    }
+
     /// What the move is counted against.
     pub fn trouble(self) -> Option<Trouble> {
         match self {
             Self::Setting | Self::Cold | Self::BackedUp | Self::Stopping => None,
             Self::Unserved | Self::Late => Some(Trouble::Unheard),
-            Self::Limping(_) | Self::Saturated | Self::StarvedJobs => Some(Trouble::Slow),
+            Self::Limping(_) | Self::Crowded(_) | Self::Saturated | Self::StarvedJobs => Some(Trouble::Slow),
             Self::Unanswered => Some(Trouble::Unanswered),
         }
     }
@@ -98,6 +111,9 @@ impl Handover {
         if self.complaints.any_inherited() {
             self.back_off.inherit(Trouble::Unheard);
         }
+        if self.complaints.any_own(now) {
+            self.back_off.confirm(Trouble::Unheard);
+        }
         // A successor takes seconds to find that it is saturated or starved too, so the first signs count.
         let is_slow = source.service.better_source().is_some()
             || pipeline.is_some_and(|it| it.backlog(member).is_some())
@@ -105,6 +121,9 @@ impl Handover {
         self.back_off.observe(now, Trouble::Unheard, self.complaints.any());
         self.back_off.observe(now, Trouble::Slow, is_slow);
         self.back_off.observe(now, Trouble::Unanswered, !source.unanswered_for(member).is_zero());
+
+        let meter = member.copy().map(|copy| &copy.meter).filter(|_| load == Load::Saturated);
+        self.saturated_at = meter.and_then(|it| it.load(it.turn_rate));
 
         let has_stalled_disk = source.should_leave_its_disk(ctx, member);
         let is_stopping =
@@ -138,22 +157,28 @@ impl Handover {
         }
         // Each move costs a late client a round trip of service, so the wait must come to outlast that. But a source
         // that hears no client at all serves nobody.
-        let explained = self.back_off.doubled(Trouble::Unheard, 2 * COMPLAIN_AFTER);
-        let explained = if member.local_clients().is_empty() { Duration::ZERO } else { explained };
+        // While the whole crew is late, a client waits as long for any of its hosts.
+        let crew_is_late = source.tracker.lateness(now, member.consensus.crew()) > LEAST_LATENESS;
+        let grace = if crew_is_late { ctx.host.delays.grace(now) } else { Duration::ZERO };
+        let explained = [self.back_off.doubled(Trouble::Unheard, 2 * COMPLAIN_AFTER), Duration::ZERO];
+        let [after_moves, after_calm] = explained.map(|wait| {
+            let wait = if member.local_clients().is_empty() { Duration::ZERO } else { wait.max(grace) };
+            wait.max(HAND_OVER_AFTER_COMPLAINT)
+        });
         // Nor does lateness explain the complaint of a process whose token is being served in another.
         let is_drowned =
             member.local_clients().values().any(|it| it.complaint.is_some() && !it.hello.unserved);
         let is_unserved = is_drowned
-            || self.complaints.stuck_for(now, Duration::ZERO) > explained.max(HAND_OVER_AFTER_COMPLAINT)
-            || self.complaints.stuck_for(now, self.back_off.calm(Trouble::Unheard))
-                > HAND_OVER_AFTER_COMPLAINT;
+            || self.complaints.starved_for(now) > after_moves
+            || self.complaints.stuck_for(now, self.back_off.calm(Trouble::Unheard)) > after_calm;
         let is_backed_up = ctx.host.sync_times.is_behind(now) && member.consensus.is_backed_up(ctx);
+        let slowness = if source.service.has_long_waits() { Reason::Limping } else { Reason::Crowded };
         let reasons = [
             is_backed_up.then_some(Reason::BackedUp),
             (source.unanswered_for(member) > LONGEST_UNANSWERED).then_some(Reason::Unanswered),
             is_unserved.then_some(Reason::Unserved),
-            self.complaints.any().then_some(Reason::Late),
-            source.service.better_source().map(Reason::Limping),
+            (self.complaints.any() && grace.is_zero()).then_some(Reason::Late),
+            source.service.better_source().map(slowness),
         ];
         reasons.into_iter().flatten().collect()
     }
