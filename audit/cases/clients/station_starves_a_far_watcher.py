@@ -8,7 +8,7 @@ import itertools
 
 from forwarder import FIRST_HOST, FIRST_STATION
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, wait_for
+from harness import Cluster, apps, case, demand, say, wait_for
 from harness.drivers import DRIVERS, Driver
 
 # From its first input on, it broadcasts 30 pictures of 7,000 bytes a second. None depends on another.
@@ -44,7 +44,6 @@ def watch(*, stations_are_linked: bool) -> None:
 
 
 @case("T3320", seconds=30, cores=1)
-@expected_to_fail("the watcher got only")
 def at_a_station() -> None:
     watch(stations_are_linked=True)
 

@@ -146,6 +146,14 @@ impl Inbound {
     }
 }
 
+/// A run was returned at the start of `wait`, and has left only at its end.
+#[derive(Clone)]
+pub(crate) struct Hold {
+    pub wait: Range<Time>,
+    /// Otherwise a copy went ahead, and may have arrived as if there had been no wait.
+    pub is_certain: bool,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Flight {
     first_sent: Time,
@@ -154,6 +162,7 @@ struct Flight {
     in_flight: InFlight,
     /// For how long it was [held](Outbound::on_held) after it counted as sent.
     held: Duration,
+    is_hold_certain: bool,
     repeated: bool,
     /// An earlier stream has sent it too, so its report can come sooner than any round trip.
     is_inherited: bool,
@@ -255,12 +264,14 @@ impl Outbound {
         self.window.restraint(self.bytes, self.bytes - self.early_bytes)
     }
 
-    /// The run of these `numbers` was returned at the start of `wait`, and has left only at its end.
-    pub fn on_held(&mut self, numbers: Range<Seq>, wait: Range<Time>) {
-        self.path.on_held(&wait);
+    /// The run of these `numbers` has been held.
+    pub fn on_held(&mut self, numbers: Range<Seq>, Hold { wait, is_certain }: Hold) {
+        if is_certain {
+            self.path.on_held(&wait);
+        }
         let [start, end] = [numbers.start, numbers.end].map(|it| it.beyond(self.through.next()) as usize);
         for flight in self.flights.iter_mut().take(end).skip(start).filter(|it| it.sent == wait.start) {
-            flight.held = wait.end.since(wait.start);
+            (flight.held, flight.is_hold_certain) = (wait.end.since(wait.start), is_certain);
         }
     }
 
@@ -344,7 +355,8 @@ impl Outbound {
     ) {
         let took = now.since(flight.sent);
         // The window must cover the time for which items are held. But that comes and goes, so it is no part of the path.
-        self.path.on_round_trip(now, took.saturating_sub(flight.held), restraint);
+        let on_the_path = if flight.is_hold_certain { took.saturating_sub(flight.held) } else { took };
+        self.path.on_round_trip(now, on_the_path, restraint);
         self.window.on_round_trip(
             now,
             (flight.in_flight, train),
@@ -433,6 +445,7 @@ impl Outbound {
                     bytes,
                     in_flight,
                     held: Duration::ZERO,
+                    is_hold_certain: true,
                     repeated: false,
                     is_inherited: number <= self.inherited,
                     is_early: false,

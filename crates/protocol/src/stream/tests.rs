@@ -163,7 +163,10 @@ fn a_wait_for_a_note_is_not_taken_for_a_queue() {
                 ));
             }
             while let Some((_, since, first, run, probe)) = held.pop_front_if(|(due, ..)| *due <= ms) {
-                sender.on_held(first..first + run.len() as u64, at(since)..at(ms));
+                sender.on_held(
+                    first..first + run.len() as u64,
+                    Hold { wait: at(since)..at(ms), is_certain: true },
+                );
                 messages.push_back((ms + path_ms / 2, first, run, probe));
             }
             while let Some((_, first, run, probe)) = messages.pop_front_if(|(due, ..)| *due <= ms) {
@@ -177,4 +180,23 @@ fn a_wait_for_a_note_is_not_taken_for_a_queue() {
         let behind_ms = 5 * (1000 - sender.through().0);
         assert!(behind_ms < 2 * path_ms + 40, "{behind_ms} ms behind on a path of {path_ms} ms");
     }
+}
+
+/// T3320. The source sends each item again once it is noted, but a station has shown the first copy by then.
+#[test]
+fn a_wait_that_a_copy_has_skipped_does_not_shorten_the_path() {
+    let mut sender = Outbound::after(Seq(0), 99);
+    for round in 0..10 {
+        let (first, began) = (sender.next_unsent(), 200 * round);
+        while sender.next_run(at(began), 1000, true, |n| (n < first + 40).then_some(&[0; 1000][..])).is_some()
+        {
+        }
+        let hold = Hold { wait: at(began)..at(began + 190), is_certain: false };
+        sender.on_held(first..sender.next_unsent(), hold);
+        sender.on_received(
+            at(began + 200),
+            &Received { through: sender.next_unsent() - 1, ..Received::default() },
+        );
+    }
+    assert_eq!((sender.path.get(), sender.through()), (Duration::from_millis(200), Seq(400)));
 }

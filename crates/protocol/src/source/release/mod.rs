@@ -65,9 +65,9 @@ impl Source {
 
     fn send_messages(&mut self, ctx: &mut Context, member: &Member, in_range: bool) {
         let lease = member.consensus.lease(ctx).filter(|_| in_range);
-        let (now, pipeline) = (ctx.now, &mut self.pipeline);
-        self.unnoted.send_messages(ctx, &mut self.stations, member, lease, |client, message, since| {
-            pipeline.iter_mut().for_each(|it| it.connections.on_held(client, message, since..now));
+        let pipeline = &mut self.pipeline;
+        self.unnoted.send_messages(ctx, &mut self.stations, member, lease, |client, message, hold| {
+            pipeline.iter_mut().for_each(|it| it.connections.on_held(client, message, hold.clone()));
         });
     }
 }

@@ -12,6 +12,7 @@ use super::unnoted::Message;
 use crate::context::Context;
 use crate::member::LocalClients;
 use crate::source::Source;
+use crate::stream::Hold;
 use crate::wire::{Released, Shown, Unreleased};
 use crate::{Action, ClientId, Time};
 
@@ -141,8 +142,9 @@ impl Source {
             {
                 message.at_station = AtStation::Released { sent };
                 let wait = message.since..sent + word.held_for.min(Duration::from_secs(1));
+                let hold = Hold { wait, is_certain: true };
                 let connections = self.pipeline.iter_mut().map(|it| &mut it.connections);
-                return connections.for_each(|it| it.on_held(client, &message.shown, wait.clone()));
+                return connections.for_each(|it| it.on_held(client, &message.shown, hold.clone()));
             }
         }
     }

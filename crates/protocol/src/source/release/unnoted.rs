@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::member::Member;
 use crate::source::stations::Stations;
 use crate::source::{Handover, Source};
+use crate::stream::Hold;
 use crate::wire::{Emit, HostMessage, MemberMessage, PeerBody, Request, Shown};
 use crate::{ClientId, Closure, MemberId, Rank, Time};
 
@@ -61,14 +62,14 @@ impl Message {
 
 impl Unnoted {
     /// Sends or holds what has just been shown to clients, and sends what has now been noted. Without a lease, all of
-    /// that is lost, unless the lease is about to be renewed. `on_held` is told of each message that leaves after a wait, and when that began.
+    /// that is lost, unless the lease is about to be renewed. `on_held` is told of each message that leaves after a wait.
     pub fn send_messages(
         &mut self,
         ctx: &mut Context,
         stations: &mut Stations,
         member: &Member,
         lease: Option<Time>,
-        mut on_held: impl FnMut(ClientId, &Shown, Time),
+        mut on_held: impl FnMut(ClientId, &Shown, Hold),
     ) {
         let (now, shown, clients) = (ctx.now, std::mem::take(&mut ctx.shown), member.local_clients());
         let Some(lease) = lease else {
@@ -132,12 +133,13 @@ impl Unnoted {
         &mut self,
         ctx: &mut Context,
         leaving: &mut Vec<Message>,
-        on_held: &mut impl FnMut(ClientId, &Shown, Time),
+        on_held: &mut impl FnMut(ClientId, &Shown, Hold),
     ) {
         for message in leaving.drain(..) {
+            let is_certain = message.at_station == AtStation::NotSent;
             let (is_released, Message { since, client, mut shown, .. }) = (message.is_released(), message);
             if !is_released && since < ctx.now {
-                on_held(client, &shown, since);
+                on_held(client, &shown, Hold { wait: since..ctx.now, is_certain });
             }
             match &mut shown {
                 Shown::Emit(emit) => self.reports.on_leaving(client, emit),
