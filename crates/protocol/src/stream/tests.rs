@@ -200,3 +200,37 @@ fn a_wait_that_a_copy_has_skipped_does_not_shorten_the_path() {
     }
     assert_eq!((sender.path.get(), sender.through()), (Duration::from_millis(200), Seq(400)));
 }
+
+/// T12. Notes cross the same link as the items that are held for them.
+#[test]
+fn a_queue_that_delays_notes_does_not_feed_itself() {
+    for (kbit, commit_every) in [(1000, 25), (4000, 10), (4000, 100), (10_000, 250)] {
+        let (mut sender, mut receiver) = (Outbound::after(Seq(0), 0), Inbound::after(Seq(0)));
+        let (mut held, mut messages) = (VecDeque::new(), VecDeque::new());
+        let (mut free_at_us, mut noted_at) = (0, 0);
+        for ms in 0..8000 {
+            free_at_us = u64::max(free_at_us, 1000 * ms);
+            assert!(free_at_us / 1000 - ms < 250, "{free_at_us} µs at {ms} ms, on {kbit} kbit/s");
+            if ms % commit_every == 0 {
+                noted_at = free_at_us / 1000 + 2;
+            }
+            while let Some((first, run)) = sender.next_run(at(ms), 1400, true, |_| Some(&[0; 1000][..])) {
+                held.push_back((noted_at, ms, first, run, sender.probe()));
+            }
+            while let Some((_, since, first, run, probe)) = held.pop_front_if(|(due, ..)| *due <= ms) {
+                let hold = Hold { wait: at(since)..at(ms), is_certain: true };
+                sender.on_held(first..first + run.len() as u64, hold);
+                free_at_us += 8000 * (run.len() as u64 * 1000 + 80) / kbit;
+                messages.push_back((free_at_us / 1000 + 2, first, run, probe));
+            }
+            while let Some((_, first, run, probe)) = messages.pop_front_if(|(due, ..)| *due <= ms) {
+                receiver.accept(at(ms), first, run, |_, _| {});
+                receiver.on_probe(at(ms), probe);
+            }
+            if at(ms) >= receiver.report_by() {
+                sender.on_received(at(ms), &receiver.report());
+            }
+        }
+        assert!(sender.through().0 > kbit * 8 / 10, "{} items on {kbit} kbit/s", sender.through());
+    }
+}

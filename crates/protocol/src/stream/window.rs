@@ -109,15 +109,17 @@ impl SendWindow {
         now: Time,
         (in_flight, train): (InFlight, Train),
         took: Duration,
-        path: Duration,
+        (path, held): (Duration, Duration),
         followed_a_repair: bool,
     ) {
         // Some of what is in flight has arrived, and only its report is waiting.
         let time = took.max(in_flight.span).max(REPORT_DELAY);
-        let target = longest_round_trip(path);
+        // The note that an item was held for may have waited in this stream's queue, which would then feed itself.
+        let target = longest_round_trip(path) + held / 2;
         let needed = (2 * in_flight.bytes).clamp(BURST_BYTES, MOST_IN_FLIGHT_BYTES);
         let fits = scale(in_flight.bytes, target, time).max(train.carried_in(HARMLESS_QUEUE));
-        let most = if took > target { needed } else { needed.min(scale(in_flight.bytes, 2 * path, time)) };
+        let most =
+            if took > target { needed } else { needed.min(scale(in_flight.bytes, 2 * (path + held), time)) };
         let fits = fits.clamp(LEAST_BYTES, most.max(BURST_BYTES));
         let was_full = took > target && in_flight.bytes > LEAST_BYTES && !followed_a_repair;
         let (began, best) = &mut self.round;
