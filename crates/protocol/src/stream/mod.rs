@@ -361,7 +361,7 @@ impl Outbound {
             now,
             (flight.in_flight, train),
             took,
-            (self.path.get(), flight.held),
+            (self.path.get(), flight.held, self.path.was_late(now, took)),
             followed_a_repair,
         );
         self.timeouts = 0;

@@ -48,6 +48,8 @@ pub(super) struct PathDelay {
     latest: Duration,
     /// Since when every round trip has been late.
     late_since: Option<Time>,
+    /// When one was last late.
+    late_at: Option<Time>,
     calm_from: Time,
     /// As far as the stream knows, it has no part in the delay.
     is_blameless: bool,
@@ -62,6 +64,7 @@ impl PathDelay {
             shortest_ever: unknown,
             latest: unknown,
             late_since: None,
+            late_at: None,
             calm_from: Time::ZERO,
             is_blameless: false,
             measurement: None,
@@ -72,10 +75,16 @@ impl PathDelay {
         self.delay
     }
 
+    /// Whether any round trip has been late at about the time of an item that has just been reported after it `took` so long.
+    pub fn was_late(&self, now: Time, took: Duration) -> bool {
+        self.late_at.is_some_and(|at| now.since(at) < 2 * took)
+    }
+
     pub fn on_round_trip(&mut self, now: Time, took: Duration, restraint: Restraint) {
         (self.delay, self.shortest_ever) = (self.delay.min(took), self.shortest_ever.min(took));
         self.latest = took;
         self.late_since = (took > self.delay + LATE).then(|| self.late_since.unwrap_or(now));
+        self.late_at = self.late_since.and(Some(now)).or(self.late_at);
         if restraint == Restraint::None {
             return;
         }

@@ -142,10 +142,10 @@ fn a_move_on_a_long_path_leaves_the_window_as_it_was() {
     assert_eq!(sender.window(), 99);
 }
 
-/// T15. The stream has 200 kB a second on a wide path. After the first few, each item waits as long again for a note.
+/// T15. The stream has 200 kB a second on a wide path. After the first few, each item waits for a note.
 #[test]
 fn a_wait_for_a_note_is_not_taken_for_a_queue() {
-    for path_ms in [120, 180, 220] {
+    for (path_ms, note_ms) in [(120, 120), (180, 180), (220, 220), (4, 220), (4, 600)] {
         let (mut sender, mut receiver) = (Outbound::after(Seq(0), 0), Inbound::after(Seq(0)));
         let (mut held, mut messages, mut reports) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
         for ms in 0..5000 {
@@ -155,7 +155,7 @@ fn a_wait_for_a_note_is_not_taken_for_a_queue() {
             let item = |n: Seq| (n.0 <= ms / 5).then_some(&[0; 1000][..]);
             while let Some((first, run)) = sender.next_run(at(ms), 1400, true, item) {
                 held.push_back((
-                    if ms > path_ms { ms + path_ms } else { ms },
+                    if ms > path_ms { ms + note_ms } else { ms },
                     ms,
                     first,
                     run,
@@ -178,7 +178,7 @@ fn a_wait_for_a_note_is_not_taken_for_a_queue() {
             }
         }
         let behind_ms = 5 * (1000 - sender.through().0);
-        assert!(behind_ms < 2 * path_ms + 40, "{behind_ms} ms behind on a path of {path_ms} ms");
+        assert!(behind_ms < path_ms + note_ms + 40, "{behind_ms} ms behind on a path of {path_ms} ms");
     }
 }
 

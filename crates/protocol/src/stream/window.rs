@@ -109,13 +109,14 @@ impl SendWindow {
         now: Time,
         (in_flight, train): (InFlight, Train),
         took: Duration,
-        (path, held): (Duration, Duration),
+        (path, held, has_queue): (Duration, Duration, bool),
         followed_a_repair: bool,
     ) {
         // Some of what is in flight has arrived, and only its report is waiting.
         let time = took.max(in_flight.span).max(REPORT_DELAY);
         // The note that an item was held for may have waited in this stream's queue, which would then feed itself.
-        let target = longest_round_trip(path) + held / 2;
+        let target =
+            if has_queue { longest_round_trip(path) + held / 2 } else { longest_round_trip(path + held) };
         let needed = (2 * in_flight.bytes).clamp(BURST_BYTES, MOST_IN_FLIGHT_BYTES);
         let fits = scale(in_flight.bytes, target, time).max(train.carried_in(HARMLESS_QUEUE));
         let most =
