@@ -23,13 +23,13 @@ The comparison used the links of `stream/duplex_tests.rs`, in virtual time. Each
 | Link, Mbit/s | Offered, kB/s | Before | After |
 |---|---|---|---|
 | 1 | 60 | 9 | 7 |
-| 1.5 | 120 | 34 | 13 |
+| 1.5 | 120 | 34 | 15 |
 | 4 | 300 | 39 | 18 |
-| 10 | 600 | 40 | 10 |
+| 10 | 600 | 40 | 11 |
 | 100 | 300 | 24 | 0 |
 | 100 | 880 | 39 | 0 |
 | 2,500 | 2,700 | 74 | 6 |
-| All | | 259 | 54 |
+| All | | 259 | 57 |
 
 Taken out one at a time, from versions near the last: the best of a round trip is worth about 80 of those runs, and believing more than one probe 27. The floor was not taken out by itself.
 
@@ -38,12 +38,12 @@ The other side is the slowest hello on a link that is offered twice what it carr
 | | 250 kbit/s | 500 | 1,000 | 4,000 | 10,000 |
 |---|---|---|---|---|---|
 | One client | 452, 168 | 219, 148 | 126, 125 | 115, 113 | 119, 113 |
-| Full both ways | 3,729, 915 | 429, 214 | 247, 153 | 224, 134 | 244, 131 |
-| The same with 20 ms of jitter | 5,676, 1,445 | 371, **734** | 282, 228 | 199, 212 | 254, 213 |
-| Four clients | No service | No service | 549, 265 | 216, 125 | 166, 126 |
-| Four, whose link suddenly narrows to this | No service | 9,450, 909 | 1,398, 325 | 285, 278 | 226, **593** |
-| Both ways, likewise | 10,432, 390 | 594, 561 | 271, 314 | 225, **1,380** | 233, 146 |
-| The same, with 200 ms more delay | 11,318, 926 | 882, 660 | 681, **2,382** | 671, **1,070** | 527, **1,273** |
+| Full both ways | 3,729, 658 | 429, 214 | 247, 153 | 224, 134 | 244, 131 |
+| The same with 20 ms of jitter | 5,676, 710 | 371, **734** | 282, 228 | 199, 212 | 254, 213 |
+| Four clients | 35,498, 1,655 | 27,629, 952 | 549, 265 | 216, 125 | 166, 126 |
+| Four, whose link suddenly narrows to this | 26,140, 8,574 | 9,450, 909 | 1,398, 325 | 285, 278 | 226, **593** |
+| Both ways, likewise | 10,432, 390 | 594, 558 | 271, 314 | 225, **1,389** | 233, 146 |
+| The same, with 200 ms more delay | 11,318, 2,327 | 882, 660 | 681, **2,680** | 671, **1,070** | 527, **1,273** |
 
 So it costs something where a link narrows under several streams at once: each had room to spare, and believes a probe that has waited in the others' queue. And a window of 600 KiB on a link that falls to 500 kbit/s takes 10 s to cross it.
 
@@ -60,6 +60,8 @@ So it costs something where a link narrows under several streams at once: each h
 **My wrong guess** was that a stream's own queue tells a full link from a long one. It does for streams that go the same way. But on a link that is full both ways, the whole queue sits on the side with the larger window.
 The other stream has none, rightly calls the delay its path, and outgrows the first, which then does the same. Only a drain of both ways at once, or each way's own delay, would end that, and both change the protocol.
 The same queue bunches reports, which is why a train is one report's items only.
+
+I also missed that the old limit of 256 KiB was hiding [a queue that feeds itself through the notes](bugs/t12-refused-behind-a-long-queue.md#two-more-routes-both-fixed). The comparison had no notes. An advisory case on real processes showed it, and CI would not have.
 
 QUIC's own controller was not tried. A stream outlives its connections, and a station's sessions share one.
 

@@ -70,5 +70,12 @@ Links of 1 to 10 Mbit/s with queues of 1 or 2 s were given 5 s of work in payloa
 A rise in delay broke the fix, which is T15. A round trip of 150 ms from the start carried 600 kB a second, and 300 kB got through 40 ms of jitter or a tenth of the packets lost, with no refusal.
 After the third route's fix, real streams with 3% of loss and 5% of repeats, and then on 4 Mbit/s with a queue of 1 s, were not refused, even across moves.
 
+## Two more routes, both fixed
+Both were found in virtual time, by a model that was working on [the present window](../a-backlog-always-drains.md). Its least size is 4 KiB, and that page has the hellos on shared links, some of which are slower than they were.
+
+- **The timer filled a link of 100 kbit/s with repeats,** and no repeated item can be timed to correct it. The stream got 7% of the link, and hellos took 31 s. After two repeats it now sends only a probe, and gets 84%, with hellos of 0.8 s. On a very lossy link a third repeat takes a round trip longer. The test is `repeats_do_not_fill_a_link_that_is_slower_than_their_timer`.
+- **A queue fed itself through the notes.** The window covered the time for which outputs were held, and the notes waited in the outputs' own queue. Only the limit of 256 KiB ended that, at 560 ms on 4 Mbit/s. The larger window let it reach 2 s, and `downwards` was refused in three runs of four.
+  While round trips are late, only half of that time now counts, and the queue stays under 210 ms. The test is `a_queue_that_delays_notes_does_not_feed_itself`.
+
 ## It still shows with large inputs
 `with_inputs_that_take_half_a_second_each` was refused in one run of 14 at `0362d81b`, and in two of 17 at `e2901d06`, with no fault. The cause has not been traced. It fails too seldom to be expected to, so it is advisory until that is fixed. Its twin for outputs passed 24 of 24.

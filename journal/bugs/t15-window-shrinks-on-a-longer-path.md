@@ -4,7 +4,7 @@ It is fixed on wide links, and for most steps and gradual rises on narrow ones. 
 ## What is left
 These are from virtual time, with up to 400 ms more delay.
 
-- A stream that needs half or more of a link of 1 to 10 Mbit/s fell over 3 s behind in 48 of 384 runs, where it did in 122. In 38 of them the delay stuttered, or swung every 2 s. `nor_does_a_stutter_on_such_a_link` is expected to fail.
+- A stream that needs half or more of a link of 1 to 10 Mbit/s fell over 3 s behind in 51 of 384 runs, where it did in 122. In 38 of them the delay stuttered, or swung every 2 s. `nor_does_a_stutter_on_such_a_link` is expected to fail.
 - A stream of 2.7 MB a second falls behind with 2% of loss and a round trip of 400 ms. By reading, it loses more in each round trip than the 16 holes that a report names.
 
 Left to try: reports that carry the receiver's clock, and [a drain of both ways at once](../a-backlog-always-drains.md#what-failed).

@@ -11,7 +11,7 @@ Each repeat took as long. The client's complaints also move the session, and eac
 The source now keeps an input that arrives without a channel, until the hello behind it has opened one. [The back-off](../one-judge-of-moves.md) ends the moves. So such inputs are run: of the three, one was acknowledged within 12 s and another within 32 s, after four moves. The link could carry all three in 8 s.
 
 ## Left to try
-By reading, the client repeats an input that is still crossing, and its hellos to six hosts take about a third of the link. Neither was traced.
+By reading, the client repeats an input that is still crossing, and its hellos to six hosts take about a third of the link. Neither was traced. [The present window](../a-backlog-always-drains.md) did not mend it, since one such input is already more than a window.
 
 ## Test
 `an_input_that_takes_seconds_is_run` passes. `inputs_that_take_seconds_each_get_most_of_their_link` is expected to fail.

@@ -11,7 +11,11 @@ The refusals that were read all said `behind`. The lab itself was late in both r
 With no faults and a faster sky, the second scenario paused for 19 ms at p95 and refused nobody. `193c9407` gave 10 ms beside it.
 
 ## Fix
-The pacer now [measures jitter](../pacing-a-backlog.md#jitter-is-not-a-queue), and tolerates that much from the start. Neither scenario has been run at its full length since, so other causes may remain.
+The pacer now [measures jitter](../pacing-a-backlog.md#jitter-is-not-a-queue), and tolerates that much from the start. It also has [a floor](../a-backlog-always-drains.md), at which the case's backlog of 3 s lasts under 5 s whatever the delay. Neither scenario has been run at its full length since, so other causes may remain.
+
+The case `with_jitter` once failed before that floor, with a refusal as `behind` "with no fault". The hypervisor withheld 6.6 of that run's 25 s, and stalled the machine for 424 ms. A client takes such a stall for a fault, and the lab does not.
+That gets it refused only behind a backlog of over a second, so by reading the pacer had kept one, as in [T2740](t2740-wandering-delay-starves-a-backlog.md). Stopping the processes at random for 20 to 90 ms, and once for 424, did not repeat it in two runs of each build.
+A stall in the seconds in which the backlog is being run can still fail the case.
 
 ## Test
 `statite run scenarios/station-faults.toml` failed. It needs a whole machine for 11 minutes, so CI has only `jitter_alone_never_lets_a_backlog_grow_for_a_whole_second` and `audit/cases/run T1733`, which now pass.
