@@ -1,7 +1,7 @@
 """A session has been saved with `--unrecorded`. Later it is closed with `--discard-unsaved` while its service is down. The
 command says that it will close by itself, and that a plain close tells whether it has. That must not undo the discard."""
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, need, say, wait_for
+from harness import Cluster, Service, apps, case, demand, need, say, wait_for
 
 
 def ask_whether_it_has_closed(is_a_station_down):
@@ -30,7 +30,6 @@ def ask_whether_it_has_closed(is_a_station_down):
 
 
 @case("T3341", seconds=20)
-@expected_to_fail("the discard was undone")
 def after_an_unrecorded_save():
     ask_whether_it_has_closed(is_a_station_down=True)
 

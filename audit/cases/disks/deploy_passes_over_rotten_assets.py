@@ -3,7 +3,7 @@ must read the part at once, and replace it."""
 
 import os
 
-from harness import Cluster, case, demand, expected_to_fail, need, wait
+from harness import Cluster, case, demand, need, wait
 from large_assets import damage, files, must_read, reader
 
 
@@ -25,7 +25,6 @@ def deploy_again(is_running):
 
 
 @case("O3342", seconds=25, memory_gib=2)
-@expected_to_fail("the part is still damaged")
 def while_the_app_runs():
     deploy_again(is_running=True)
 

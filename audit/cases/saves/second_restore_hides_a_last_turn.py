@@ -3,7 +3,7 @@ turn, so the second restore must say so, as the first does."""
 
 import json
 
-from harness import Cluster, case, demand, expected_to_fail, machine, need, orders, say
+from harness import Cluster, case, demand, machine, need, orders, say
 
 
 def restore(times):
@@ -26,7 +26,6 @@ def restore(times):
 
 
 @case("O3343")
-@expected_to_fail("had not had its last turn")
 def of_a_restored_session():
     restore(times=2)
 

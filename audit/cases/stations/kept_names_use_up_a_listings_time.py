@@ -1,7 +1,7 @@
 """A host is dead, and so is one station at each of several sites. Each of those sites has had a session, which is closed.
 `session list` must show none of those."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, still_sky, wait_for
+from harness import Cluster, apps, case, demand, say, still_sky, wait_for
 
 SITES = [f"site{number}" for number in range(7)]
 
@@ -25,7 +25,6 @@ def list_sessions(is_a_host_dead):
 
 
 @case("O3340", seconds=30)
-@expected_to_fail("closed sessions are listed as open")
 def at_seven_sites():
     list_sessions(is_a_host_dead=True)
 

@@ -77,14 +77,17 @@ impl Operator {
             }
             _ => return,
         };
+        let mut hosts =
+            Vec::from_iter(hosts.iter_mut().filter(|it| !self.checked_assets.contains(&(it.0, bundle))));
         for parts in parts.chunks(CHECKED_TOGETHER) {
             let due: Vec<_> = hosts.iter_mut().filter(|(_, reply)| reply.is_ok()).collect();
-            let call = Call::CheckParts { bundle, parts: parts.into() };
+            let call = Call::CheckParts(parts.into());
             let replies = self.call_each(&Vec::from_iter(due.iter().map(|it| it.0)), &call);
             let bad =
                 due.into_iter().zip(replies).filter(|(_, it)| !matches!(it, Ok(Reply::HasBundle(true))));
             bad.for_each(|((_, last), reply)| *last = reply);
         }
+        self.checked_assets.extend(hosts.iter().filter(|it| it.1.is_ok()).map(|it| (it.0, bundle)));
     }
 
     fn put_bundle(&mut self, hosts: &mut [Recipient], bundle: &Bytes, is_due: fn(&Reply) -> bool) {

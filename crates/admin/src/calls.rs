@@ -127,10 +127,7 @@ pub enum Call {
     WitnessSave(SessionId),
     /// Has the host read these parts of a bundle's assets. Answered with `HasBundle`, which is false if one is missing or
     /// damaged. Since version 7.
-    CheckParts {
-        bundle: [u8; 32],
-        parts: Vec<[u8; 32]>,
-    },
+    CheckParts(Vec<[u8; 32]>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

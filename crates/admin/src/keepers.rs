@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use statite_net::{ProcessId, SiteName};
+use statite_net::{ProcessId, SiteName, StationId};
 use statite_protocol::wire::{StationRequest, Wanted};
 use statite_protocol::{Digest, End, Facts, ProtocolVersion, SessionId, SessionSpec};
 
-use super::{Call, Operator, Reply, Survey};
+use super::{Call, Operator, Records, Reply, Survey};
 
 const KEEPERS: usize = 3;
 /// A creation passes over its founders and over silent hosts, so more are read than were written.
@@ -40,19 +40,21 @@ impl Operator {
         let replies = self.call_each(&keepers, &Call::Names(NamesCall::Keep(spec.id(), facts.into())));
         for (keeper, reply) in keepers.into_iter().zip(replies) {
             if matches!(reply, Ok(Reply::NameCount(count)) if count % DROP_EVERY == 0) {
-                let kept = self.read_names(&[keeper], &Wanted::Open);
-                let closed =
-                    self.with_stations_facts(kept).into_iter().filter(|(_, it)| !self.may_be_open(it));
+                let mut kept = self.read_names(&[keeper], &Wanted::Open);
+                self.add_stations_facts(&mut kept, &[]);
+                let closed = kept.into_iter().filter(|(_, it)| !self.may_be_open(it));
                 let closed = closed.map(|(session, _)| session).collect();
                 self.tell_each(&[keeper], &Call::Names(NamesCall::Drop(closed)));
             }
         }
     }
 
-    /// The wanted sessions that only keepers know of, and whose close no station has.
+    /// The wanted sessions that only keepers know of, and whose close no station has. A station that fails to say counts
+    /// as silent in `records`, so its site has a gap if a crew could be hiding there.
     pub(super) fn known_only_to_keepers(
         &mut self,
         survey: &Survey,
+        records: &mut Records,
         wanted: &Wanted,
     ) -> BTreeMap<SessionId, Facts> {
         let answering = BTreeSet::from_iter(survey.answering_in(None));
@@ -65,7 +67,8 @@ impl Operator {
         let keepers = Vec::from_iter(BTreeSet::from_iter(sites.into_iter().flat_map(of_site)));
         let mut kept = self.read_names(&keepers, wanted);
         kept.retain(|session, _| !survey.recorded.contains_key(session));
-        let mut kept = self.with_stations_facts(kept);
+        let failed = self.add_stations_facts(&mut kept, &records.silent());
+        records.count_as_silent(&failed);
         kept.retain(|_, it| self.may_be_open(it));
         kept
     }
@@ -94,16 +97,24 @@ impl Operator {
             .collect()
     }
 
-    fn with_stations_facts(&mut self, mut kept: BTreeMap<SessionId, Facts>) -> BTreeMap<SessionId, Facts> {
+    /// Asks all sites in one round, except for the `silent` stations. Returns those that were asked and did not answer.
+    fn add_stations_facts(
+        &mut self,
+        kept: &mut BTreeMap<SessionId, Facts>,
+        silent: &[StationId],
+    ) -> Vec<StationId> {
+        let mut by_site = BTreeMap::<_, Vec<_>>::new();
         // Stations that are left of a removed site may be gone, and would only be waited for.
-        let site_of = |facts: &Facts| facts.label.as_ref().map(|it| it.site);
-        for site in BTreeSet::from_iter(kept.values().filter(|it| self.may_be_open(it)).filter_map(site_of)) {
-            let there = kept.iter().filter(|(_, it)| site_of(it) == Some(site)).map(|(&session, _)| session);
-            let request = StationRequest::Read(Wanted::Sessions(there.collect()));
-            for (session, facts) in self.ask_for_records(&self.stations_at(site), request).sessions() {
-                kept.entry(session).and_modify(|it| it.merge(facts));
-            }
+        for (&session, facts) in kept.iter().filter(|(_, it)| self.may_be_open(it)) {
+            facts.label.iter().for_each(|it| by_site.entry(it.site).or_default().push(session));
         }
-        kept
+        let is_asked = |it: &StationId| by_site.contains_key(&it.site) && !silent.contains(it);
+        let stations = Vec::from_iter(self.cluster.file.stations().filter(is_asked));
+        let request = |it: StationId| StationRequest::Read(Wanted::Sessions(by_site[&it.site].clone()));
+        let records = self.ask_each_for_records(&stations, request);
+        for (session, facts) in records.sessions() {
+            kept.entry(session).and_modify(|it| it.merge(facts));
+        }
+        records.silent()
     }
 }

@@ -147,6 +147,8 @@ pub struct Operator {
     pub timeout: Duration,
     /// Where the large assets are of the apps that it gives to hosts.
     pub assets: AssetSource,
+    /// Who has read which bundle's assets. A command may offer them for hundreds of sessions, so this outlasts a reset.
+    checked_assets: BTreeSet<(ProcessId, BundleHash)>,
     /// How long a host may take to give its status, if that is less.
     patience: Duration,
     /// When the present wait ends.
@@ -208,6 +210,7 @@ impl Operator {
             required_version: None,
             timeout: Duration::from_secs(30),
             assets: AssetSource::None,
+            checked_assets: BTreeSet::new(),
             patience: Duration::MAX,
             give_up: None,
             is_ahead: None,

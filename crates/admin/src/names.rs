@@ -18,6 +18,9 @@ use super::{CREW, Call, NameError, Operator, OperatorError, Records, Reply, Sess
 /// A station that has just started needs this long to dial its hosts and to be refilled by them.
 const STARTING_TIME: Duration = Duration::from_secs(3);
 
+/// For a few rounds of calls to hosts and stations that have just answered.
+const FOLLOW_UP_TIME: Duration = Duration::from_secs(3);
+
 const WITHDRAWING_TIME: Duration = Duration::from_secs(2);
 
 /// An open session that stations have recorded, and that no host which answers holds.
@@ -147,11 +150,14 @@ impl Operator {
 
     /// Adds what stations know of the wanted sessions to a survey, without waiting for any to be refilled.
     pub fn add_records(&mut self, survey: &mut Survey, wanted: Wanted) -> Records {
-        let records = self.read_records(wanted.clone());
+        let mut records = self.read_records(wanted.clone());
         (survey.recorded, survey.never_noted) = (records.sessions(), records.never_noted(&self.cluster.file));
-        survey.silent_witnesses = records.silent_witnesses().collect();
         survey.revoked.clone_from(&self.cluster.file.revoked.hosts);
-        let mut kept = self.known_only_to_keepers(survey, &wanted);
+        // Silent stations may have used up the time. Only those who have just answered are called from here on, and a
+        // call that had no time would show them as silent, or hide a name.
+        let give_up = self.give_up.replace(Instant::now() + FOLLOW_UP_TIME);
+        let mut kept = self.known_only_to_keepers(survey, &mut records, &wanted);
+        survey.silent_witnesses = records.silent_witnesses().collect();
         // A gap already stops commands, and says what to do.
         let gaps = if kept.is_empty() { Vec::new() } else { self.gaps(survey, &records) };
         kept.retain(|_, it| it.label.as_ref().is_some_and(|it| gaps.iter().all(|gap| gap.site != it.site)));
@@ -164,6 +170,7 @@ impl Operator {
             }
             while self.follow_tombstones(survey) {}
         }
+        self.give_up = give_up;
         // Keepers do not hear of closes, so their word counts only if the crew may be hiding.
         let hiding = BTreeSet::from_iter(
             survey.unheld().iter().filter(|it| it.silent.len() > CREW / 2).map(|it| it.id),

@@ -135,6 +135,10 @@ impl Records {
         self.0.extend(other.0);
     }
 
+    pub(super) fn count_as_silent(&mut self, stations: &[StationId]) {
+        self.0.iter_mut().filter(|(it, _)| stations.contains(it)).for_each(|(_, answer)| *answer = None);
+    }
+
     fn keep_starts_of(&mut self, later: &Self) {
         for (station, answer) in &mut self.0 {
             answer
@@ -268,9 +272,17 @@ impl Operator {
     }
 
     pub(super) fn ask_for_records(&mut self, stations: &[StationId], request: StationRequest) -> Records {
+        self.ask_each_for_records(stations, |_| request.clone())
+    }
+
+    pub(super) fn ask_each_for_records(
+        &mut self,
+        stations: &[StationId],
+        request: impl Fn(StationId) -> StationRequest,
+    ) -> Records {
         let mut records = Records(stations.iter().map(|&station| (station, None)).collect());
         self.within(DIALLING_TIME, |operator| {
-            let answers = operator.ask_stations(&records.silent(), &request);
+            let answers = operator.ask_each_station(&records.silent(), &request);
             let unanswered = records.0.iter_mut().filter(|(_, answer)| answer.is_none());
             unanswered.zip(answers).for_each(|((_, place), answer)| *place = answer.ok());
             records.silent().iter().all(|station| operator.silent_stations.contains(station)).then_some(())

@@ -37,7 +37,7 @@ impl Call {
             other => matches!(
                 other,
                 Self::HasBundle(_)
-                    | Self::CheckParts { .. }
+                    | Self::CheckParts(_)
                     | Self::GetBundle(_)
                     | Self::PutAssetPart(_)
                     | Self::Names(_)

@@ -111,11 +111,19 @@ impl Operator {
         stations: &[StationId],
         request: &StationRequest,
     ) -> Vec<Result<StationAnswer, OperatorError>> {
+        self.ask_each_station(stations, |_| request.clone())
+    }
+
+    pub(super) fn ask_each_station(
+        &mut self,
+        stations: &[StationId],
+        request: impl Fn(StationId) -> StationRequest,
+    ) -> Vec<Result<StationAnswer, OperatorError>> {
         let answer = |reply| match reply {
             StationReply::Answer(answer) if !answer.is_refusal => Some(answer),
             _ => None,
         };
-        self.call_stations(stations, &StationCall::Request(request.clone()), answer)
+        self.call_each_station(stations, &|station| StationCall::Request(request(station)), answer)
     }
 
     pub fn info_of_stations(&mut self, stations: &[StationId]) -> Vec<Result<StationInfo, OperatorError>> {
@@ -174,6 +182,15 @@ impl Operator {
         call: &StationCall,
         expected: impl Fn(StationReply) -> Option<T>,
     ) -> Vec<Result<T, OperatorError>> {
+        self.call_each_station(stations, &|_| call.clone(), expected)
+    }
+
+    fn call_each_station<T>(
+        &mut self,
+        stations: &[StationId],
+        call: &dyn Fn(StationId) -> StationCall,
+        expected: impl Fn(StationReply) -> Option<T>,
+    ) -> Vec<Result<T, OperatorError>> {
         let usual = self.timeout;
         self.timeout = usual.min(self.patience).min(TIMEOUT);
         let mut doubtful = self.guess_relays(stations);
@@ -192,11 +209,11 @@ impl Operator {
     fn call_through_relays(
         &mut self,
         stations: &BTreeSet<StationId>,
-        call: &StationCall,
+        call: &dyn Fn(StationId) -> StationCall,
     ) -> BTreeMap<StationId, StationReply> {
         let relays: Vec<_> = stations.iter().filter_map(|&it| Some((it, *self.relays.get(&it)?))).collect();
-        let answers =
-            self.call_all(relays.iter().map(|&(station, host)| (host, Call::Station(station, call.clone()))));
+        let answers = self
+            .call_all(relays.iter().map(|&(station, host)| (host, Call::Station(station, call(station)))));
         let mut replies = BTreeMap::new();
         for ((station, _), answer) in relays.into_iter().zip(answers) {
             match answer {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use statite_admin::{BEYOND_THE_API, Call, Reply};
 use statite_cluster::{Signed, Unusable};
-use statite_membrane::{Bundle, Engine, Program};
+use statite_membrane::Bundle;
 use statite_net::{Endpoint, Peer};
 use statite_protocol::SessionSpec;
 use statite_protocol::wire::{self, Request, Response};
@@ -51,7 +51,6 @@ struct AdminWorker {
     uploads: Uploads,
     names: KeptNames,
     unrecorded_saves: UnrecordedSaves,
-    engine: Engine,
     telemetry: Arc<Telemetry>,
     mailbox: Mailbox,
 }
@@ -76,7 +75,6 @@ impl AdminHandler {
             uploads,
             names,
             unrecorded_saves: UnrecordedSaves::kept_in(base_directory),
-            engine: host.engine,
             telemetry: host.telemetry.clone(),
             mailbox: host.mailbox.clone(),
         });
@@ -250,13 +248,10 @@ impl AdminWorker {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))
             }
             Call::HasBundle(hash) => Reply::HasBundle(bundles::read_whole(bundles, &hash)?.is_some()),
-            Call::CheckParts { bundle, parts } => {
-                // A host that has them in memory repairs its disk from there.
-                let program = Program::in_memory(bundle, self.engine);
+            Call::CheckParts(parts) => {
                 let is_damaged = |part: &&[u8; 32]| bundles::read_file(bundles, part).is_none();
                 // All are read, so that the store knows of each one that is to be replaced.
-                let are_sound = || parts.iter().filter(is_damaged).count() == 0;
-                Reply::HasBundle(program.is_some_and(|it| it.bundle().has_assets_loaded()) || are_sound())
+                Reply::HasBundle(parts.iter().filter(is_damaged).count() == 0)
             }
             Call::WitnessSave(session) => {
                 self.unrecorded_saves.add(session).map_err(|error| format!("cannot store it: {error}"))?;

@@ -26,6 +26,8 @@ pub struct SavedState {
     pub rekeyed_effects: u64,
     /// The entry that even a trusted replay could not run. The state ends before it.
     pub stopped_by: Option<Divergence>,
+    /// The app gets no other, whether it had it in the original or in a session that the original was restored from.
+    pub had_last_turn: bool,
     pub bundle: Bundle,
     base_metadata: BaseMetadata,
     first_base: Base,
@@ -67,6 +69,12 @@ impl Archive {
             machine.app.keeps_event_for_next_version() || machine.dropped_event().is_some();
         let (ledger, mut base_metadata) =
             (machine.base_metadata.ledger.clone(), machine.base_metadata.into_restored());
+        // All that a restored ledger shows of an earlier last turn is that it owes none to an app which asks for one.
+        let had_last_turn = ledger.has_had_last_turn()
+            || (!saved.spec.ancestors.is_empty()
+                && ledger.started
+                && machine.app.closing_time().is_some()
+                && !ledger.owes_last_turn());
         if machine.app.is_amid_input() {
             base_metadata.ledger.forget_tickets();
         }
@@ -99,6 +107,7 @@ impl Archive {
             diverged_effects,
             rekeyed_effects,
             stopped_by,
+            had_last_turn,
             bundle,
             base_metadata,
             first_base,

@@ -40,7 +40,7 @@ impl Ledger {
         self.finishing.is_some_and(|it| it.last_turn_until.is_some())
     }
 
-    pub(crate) fn owes_last_turn(&self) -> bool {
+    pub fn owes_last_turn(&self) -> bool {
         self.closing_time.is_some() && !self.has_had_last_turn()
     }
 

@@ -274,6 +274,8 @@ impl LifeCycle {
             (Saving::Through(noted), Saving::Through(saved)) => noted >= saved,
             // The save that is awaited comes after the turns have stopped, and is not one that has only begun.
             (Saving::Awaited, Saving::Through(saved)) => self.closure == Closure::Open || saved == Index(0),
+            // Hosts may remember an old save for good, and a close that is repeated passes that on each time.
+            (Saving::Unwanted, Saving::Through(Index(0))) => !committed.takes_inputs(),
             (noted, _) => noted == saving,
         };
         if !is_noted && self.closure != Closure::Closed {

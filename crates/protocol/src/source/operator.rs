@@ -153,12 +153,11 @@ impl Source {
         open.is_some_and(|(pipeline, committed)| pipeline.life_cycle.log_saving(saving, committed))
     }
 
-    /// The same for a save of which nothing is known. An operator who is closing the session may have let go of all saves.
+    /// The same for a save of which nothing is known.
     pub fn log_save(&mut self, member: &Member) -> bool {
         let Some(committed) = member.ledger() else { return false };
         match committed.saving {
             Saving::Through(_) | Saving::Awaited => true,
-            Saving::Unwanted if !committed.takes_inputs() => true,
             Saving::Never | Saving::Unwanted => self.log_saving(member, Saving::Through(Index(0))),
         }
     }

@@ -207,7 +207,7 @@ pub fn run(args: Args, operator: &mut Operator, out: &OperatorArgs) -> Result<Ex
         "short_of": state.saved.short_of.map(|end| end.index),
         "stopped_by": state.stopped_by.as_ref().map(|it| json!({ "entry": it.position, "how": it.why })),
         "unknown_calls": state.ledger.calls.without_known_outcome(),
-        "diverged_effects": state.diverged_effects, "had_last_turn": state.ledger.has_had_last_turn(),
+        "diverged_effects": state.diverged_effects, "had_last_turn": state.had_last_turn,
     });
     out.print(json, &text);
     Ok(exit::verdict(durable))
@@ -417,7 +417,7 @@ fn explain(state: &SavedState, shortfall: &Shortfall, repeated: u64) -> String {
         lines.push(format!("  client {}: inputs {first} to {last}", client.0));
     }
     lines.extend(state.saved.short_of.map(|end| left_out(state.saved.through, end)));
-    lines.extend(state.ledger.has_had_last_turn().then(|| HAD_LAST_TURN.into()));
+    lines.extend(state.had_last_turn.then(|| HAD_LAST_TURN.into()));
     let unknown = state.ledger.calls.without_known_outcome();
     lines.extend((!unknown.is_empty()).then(|| {
         format!("These calls may or may not have been carried out. They are not sent again, and the app is told: {}.", list(&unknown))

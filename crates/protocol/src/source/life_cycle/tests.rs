@@ -74,6 +74,19 @@ fn stations_are_told_of_a_close_only_once_it_is_committed_that_no_turn_follows()
     assert!(it.is_ready_to_close());
 }
 
+/// T3341.
+#[test]
+fn a_discard_is_taken_back_by_a_new_save_but_not_by_word_that_there_has_been_one() {
+    let mut committed = closing();
+    committed.noting(Note::Saving(Saving::Unwanted));
+    for new_save in [Saving::Awaited, Saving::Through(Index(7))] {
+        let mut it = life_cycle(&committed, Crew::founding(&spec()));
+        assert!(it.log_saving(Saving::Through(Index(0)), &committed));
+        assert!(!it.log_saving(new_save, &committed));
+        assert_eq!(it.notes, [Note::Saving(new_save)]);
+    }
+}
+
 #[test]
 fn a_close_waits_for_a_confirmation_and_for_a_save_that_is_not_committed_yet() {
     let closes = |crew, saving: Option<Saving>| {
