@@ -11,7 +11,7 @@ use statite_protocol::{
     Ancestor, EffectKey, Facts, HostId, Owner, PastRejections, Rejected, Seq, SessionId, SessionSpec, Tenure,
 };
 
-use super::{Call, Operator, Records, Reply, SessionSurvey, Survey};
+use super::{BEYOND_THE_API, Call, Operator, OperatorError, Records, Reply, SessionSurvey, Survey};
 
 /// Why a session may not call its unanswered effects.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +28,10 @@ pub enum CallError {
     StillCalled(SessionId),
     #[error("its source has not logged the rejections that other sessions with its state have had")]
     Unlogged,
+    #[error(
+        "another session with its state has had one of its effects rejected, and only an operator may tell it that"
+    )]
+    NeedsOperator,
 }
 
 impl CallError {
@@ -263,6 +267,9 @@ impl Operator {
         }
         match self.call(source, &Call::Node(Request::LogRejections { session, rejections })) {
             Ok(Reply::Node(Response::Done)) => Ok(()),
+            Err(OperatorError::Refused { reason, .. }) if reason == BEYOND_THE_API => {
+                Err(CallError::NeedsOperator)
+            }
             _ => Err(CallError::Unlogged),
         }
     }

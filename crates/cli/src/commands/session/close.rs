@@ -214,6 +214,9 @@ pub fn close(name: &str, mut args: Options, operator: &mut Operator, out: &Conte
     let mut text = match closer.obstacle {
         _ if !silent.is_empty() => unrecorded_close(session.id(), &silent),
         _ if is_closed => format!("{name} is closed. Its id was {id}"),
+        Some(error @ CallError::NeedsOperator) => {
+            format!("{name} is not closed: {error}. An operator must run `statite session close {id}`")
+        }
         Some(error) if !matches!(error, CallError::Unlogged) && closer.has_asked => {
             format!("{name} is not closed: {}\n{MAY_STILL_CLOSE}.", explain_doubt(error))
         }
@@ -383,6 +386,9 @@ impl Closer {
             match operator.follow(session) {
                 Some(newer) => *session = newer,
                 None => return is_deleted(operator, id).then_some(true),
+            }
+            if matches!(self.obstacle, Some(CallError::NeedsOperator)) && session.is_open() {
+                return Some(false);
             }
             let awaits_save = !force && session.state() == Some(&State::Unsaved);
             (awaits_save || !session.is_open()).then_some(!awaits_save)
