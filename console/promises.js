@@ -1,6 +1,8 @@
 // The four promises that lead the page. Their figures are the clients', unless a card says otherwise.
 
 const SAFETY = ["one_emitter", "one_value", "order", "acknowledged_means_kept", "effects_once", "no_divergence"];
+/** These share the card of a lost host, and take it over if only they are broken. */
+const REFUSAL_TITLES = { honest_refusal: "A refusal is honest", refusal_is_rare: "Refusals are rare" };
 
 /** A report has the checkers' verdict. While the lab runs there are only the figures so far. */
 function standing(view, promises, holdsSoFar) {
@@ -57,13 +59,19 @@ function lossPromise(view) {
   const { limits, faults, report } = view;
   const slowest = report ? report.resume_s.max : greatest(faults.map((fault) => fault.resumed_after_s));
   const tally = `${count(report?.faults.injected ?? faults.length, "fault")}, ${count((report ?? view).refusals, "refusal")}`;
+  const isBroken = (promise) => (report ?? view).violations.some((it) => it.promise === promise);
+  const refused = !isBroken("abrupt_loss") && Object.keys(REFUSAL_TITLES).find(isBroken);
+  if (refused) {
+    const [title, figure] = [REFUSAL_TITLES[refused], fixed((report ?? view).refusals, 0)];
+    return { id: "loss", title, figure, unit: "refused", detail: `${tally}. The violations are listed below.`, standing: standing(view, [refused]) };
+  }
   return {
     id: "loss",
     title: "A lost host is survived",
     figure: slowest == null ? "–" : `${fixed(slowest, 2)} s`,
     unit: "slowest return",
     detail: `${tally}. The limit is ${limits.resume_s} s.`,
-    standing: standing(view, ["abrupt_loss", "honest_refusal", "refusal_is_rare"], slowest == null ? null : slowest <= limits.resume_s),
+    standing: standing(view, ["abrupt_loss", ...Object.keys(REFUSAL_TITLES)], slowest == null ? null : slowest <= limits.resume_s),
   };
 }
 

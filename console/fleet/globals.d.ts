@@ -41,6 +41,8 @@ interface FleetHost extends Build {
 interface FleetSnapshot {
   /** Why it is not whole, if it is not. */
   gaps: string[];
+  /** What `status` says of stations, credentials, configurations and orbits, line by line. */
+  warnings: string[];
   sessions: FleetSession[];
   sites: FleetSite[];
   hosts: FleetHost[];

@@ -19,6 +19,7 @@ function showStanding() {
     !snapshot ? (failure ? ["No answer", "bad", "Nothing is known of the fleet."] : ["Asking", "none"])
     : isStale ? ["Out of date", "bad", "This is the last answer that came. The fleet may have changed since."]
     : gaps.length > 0 ? ["Incomplete", "bad", "This is not the whole fleet."]
+    : snapshot.warnings.length > 0 ? ["Current, with warnings", "waiting"]
     : ["Current", "good"];
   document.title = `Statite: ${status.toLowerCase()}`;
   update("status", status);
@@ -32,6 +33,8 @@ function showStanding() {
 
 function show() {
   if (answer.snapshot) {
+    update("notices", answer.snapshot.warnings.map((line) => html("p", {}, line)));
+    byId("notices").hidden = answer.snapshot.warnings.length === 0;
     showTotals(answer.snapshot);
     showSessions(answer.snapshot, chosenSite(), search.value);
     showSites(answer.snapshot, chosenSite());

@@ -68,11 +68,11 @@ export function showSessions({ sessions, sites, hosts }, site, search) {
   const member = (host) => [" ", html("span", { "data-tone": dead.has(host) ? "bad" : "none" }, hostName(host))];
   const wanted = search.trim().toLowerCase();
   /** @param {FleetSession} it */
-  const matches = (it) => it.name.toLowerCase().includes(wanted) || it.id.startsWith(wanted) || it.app?.startsWith(wanted) || [it.state, ...it.crew.map(hostName)].includes(wanted);
+  const matches = (it) => [it.name, it.site].some((text) => text.toLowerCase().includes(wanted)) || it.id.startsWith(wanted) || it.app?.startsWith(wanted) || [it.state, ...it.crew.map(hostName)].includes(wanted);
   const shown = sessions.filter((it) => (site === "" || it.site === site) && matches(it));
   /** @param {FleetSession} it */
   const cells = (it) => [
-    html("td", { title: `${it.name}\n${it.id}` }, it.name),
+    html("td", {}, it.name, html("div", { class: "quiet" }, it.id)),
     it.site,
     html("td", { class: "state", "data-tone": it.tone }, it.state),
     html("td", {}, html("span", { class: "source" }, hostName(it.source)), it.crew.filter((host) => host !== it.source).map(member)),
@@ -121,7 +121,9 @@ export function showHosts(snapshot) {
     return names.length > 0 ? [html("h3", { "data-tone": tone }, some(names.length, what)), html("p", { class: state }, names.join(" "))] : [];
   });
   const builds = byBuild(snapshot).slice(1).map(([build, names]) => [html("h3", {}, some(names.length, `on ${build}`)), html("p", { class: "build" }, names.join(" "))]);
-  update("hosts", lists.length > 0 ? lists : html("p", {}, "None is dead or draining."), builds);
+  const up = hosts.filter(({ state }) => state === "up").map(({ host }) => hostName(host));
+  update("hosts", lists.length > 0 ? lists : html("p", {}, "None is dead or draining."), builds,
+    up.length > 0 && [html("h3", {}, some(up.length, "up")), html("p", { class: "up" }, up.join(" "))]);
   const hasMap = hosts.some(({ place }) => place);
   byId("map").toggleAttribute("hidden", !hasMap);
   const inks = [["Site", "text"], ["Up", "slate"], ["Runs a session", "good"], ["Dead", "bad"]];

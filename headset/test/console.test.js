@@ -176,6 +176,18 @@ test("the page of the recorded fleet shows its machines' saturation, the longest
   await shows(page, "#link-plot h2", /busiest link 105%/);
 });
 
+test("a report names the promise that was broken, if a lost host was survived and refusals were not rare", { timeout: 240_000 }, async (t) => {
+  const directory = await scratch(t);
+  const report = JSON.parse(await readFile(join(ROOT, "docs/results/fleet-150-cells/report.json")));
+  const page = await (await launch(t)).newPage();
+  for (const [promise, title] of [["refusal_is_rare", "Refusals are rare"], ["abrupt_loss", "A lost host is survived"]]) {
+    await writeFile(join(directory, "report.json"), JSON.stringify({ ...report, violations: [{ ...report.violations[0], promise }] }));
+    await promisify(execFile)(STATITE, ["report", "--page", directory]);
+    await page.goto(pathToFileURL(join(directory, "report.html")).href);
+    assert.deepEqual([await page.textContent("#loss h2"), await page.textContent("#loss .verdict")], [title, "broken"]);
+  }
+});
+
 /** The view of a small lab, with the satellites and sessions of the full fleet, which would take 1,600 processes. */
 function crowd(view) {
   const { scene } = view.live;

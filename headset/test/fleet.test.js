@@ -35,9 +35,13 @@ test("the console shows a real cluster, and says when it cannot", { timeout: 240
 
   await shows(page, "#total-version", /on 1 build.*6 on \S+ \(protocol 6 to 7\)/);
   await page.fill("#search", "job");
-  const { app } = JSON.parse(await cluster.run("session", "show", "job", "--json"));
+  const { app, id } = JSON.parse(await cluster.run("session", "show", "job", "--json"));
   await shows(page, "#sessions tr:nth-child(2)", new RegExp(`^job.*${app.slice(0, 8)}`));
+  await shows(page, "#sessions tr:nth-child(2) td", id);
+  await page.fill("#search", "farm");
+  await shows(page, "#sessions-note", /^2\./);
   await page.fill("#search", "");
+  await shows(page, "#hosts .up", "h0 h1 h2 h3");
 
   // Both sessions lose their majority.
   await Promise.all([0, 1, 2].map((host) => cluster.kill(host)));
@@ -51,6 +55,7 @@ test("the console shows a real cluster, and says when it cannot", { timeout: 240
   await shows(page, "#status", "Incomplete");
   await shows(page, "#warnings", "Sessions of farm may be missing");
   await shows(page, "#sites button", "station 2 is silent");
+  await shows(page, "#notices", /Start or revoke these silent stations.*farm\/2/);
   await page.click("#sites button");
   await shows(page, "#sessions-note", "at farm, and perhaps more");
   await screenshot(page, "fleet-incomplete");

@@ -89,14 +89,19 @@ impl Stations {
 
     /// A count, and one line for each problem. Each line begins with a line break.
     pub fn summary(&self, version: u64) -> String {
+        let answering = self.rows.iter().filter(|row| row.version.is_some()).count();
+        let count =
+            (!self.rows.is_empty()).then(|| format!("\n{answering} of {} stations answer", self.rows.len()));
+        count.unwrap_or_default() + &self.warnings(version)
+    }
+
+    pub fn warnings(&self, version: u64) -> String {
         let line = |what: &str, is_one: &dyn Fn(&Row) -> bool| {
             let stations: Vec<_> = self.rows.iter().filter(|row| is_one(row)).map(|row| row.id).collect();
             (!stations.is_empty()).then(|| format!("\n{what}: {}", list(stations)))
         };
-        let (answering, without) =
-            (self.rows.iter().filter(|row| row.version.is_some()).count(), &self.sites_without);
+        let without = &self.sites_without;
         let lines = [
-            (!self.rows.is_empty()).then(|| format!("\n{answering} of {} stations answer", self.rows.len())),
             line("Start or revoke these silent stations, which recoveries and new sessions need", &|row| row.state == State::Silent),
             line("These stations are lagging, and note nothing until their disks sync", &|row| row.state == State::Lagging),
             line("Stop the second process of each of these stations, which grant no recovery until then", &|row| row.state == State::Duplicated),

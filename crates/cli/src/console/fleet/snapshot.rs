@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use serde::Serialize;
 use statite_admin::{Operator, OperatorError, SessionSurvey, Unheld};
@@ -24,6 +24,8 @@ const HOST_STATES: [&str; 7] = ["silent", "faulty", "outdated", "disk-failing", 
 pub struct Snapshot {
     /// Why it is not whole, if it is not.
     gaps: Vec<String>,
+    /// What `status` says of stations, credentials, configurations and orbits, line by line.
+    warnings: Vec<String>,
     sessions: Vec<Session>,
     sites: Vec<Site>,
     hosts: Vec<Host>,
@@ -81,8 +83,15 @@ impl Snapshot {
         let mut survey = operator.survey()?;
         operator.consult_stations(&mut survey, &Wanted::Open);
         let versions = Versions::ask(operator, &survey.answering_in(None));
-        let mut stations = stations::Stations::ask(operator).rows;
+        let stations = stations::Stations::ask(operator);
         let (sky, now) = (&operator.cluster().sky, operator.cluster().sky_time(Instant::now()));
+        let texts = [stations.warnings(versions.newest), versions.summary()]
+            .into_iter()
+            .chain(sky.stale_elements(SystemTime::now()));
+        let warnings = Vec::from_iter(
+            texts.flat_map(|it| Vec::from_iter(it.lines().filter(|it| !it.is_empty()).map(String::from))),
+        );
+        let mut stations = stations.rows;
         let hosts = Host::all(status::Row::all(sky, now, &survey, &versions), sky, now);
 
         let held = survey.sessions().into_iter().filter(SessionSurvey::is_open);
@@ -104,7 +113,7 @@ impl Snapshot {
             .map(|gap| format!("Sessions of {} may be missing: {gap}.", gap.site))
             .collect();
         let protocol = operator.cluster().file.protocol;
-        Ok(Self { gaps, sessions, sites, hosts: hosts.into_values().collect(), protocol })
+        Ok(Self { gaps, warnings, sessions, sites, hosts: hosts.into_values().collect(), protocol })
     }
 }
 
