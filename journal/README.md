@@ -51,6 +51,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Reading before counting](reading-before-counting.md) | After a restart, a disk counts only once its base has been read |
 | [Restarts and old disks](restarts-and-old-disks.md) | A restarted host is no witness to the configuration until it has heard from others |
 | [Names and closes on hosts](names-and-closes-on-hosts.md) | Hosts outside a crew keep its name and remember its forced close, in case the stations go back. Copies of tombstones failed |
+| [A listing's time](a-listings-time.md) | Kept names are checked in one round with time of its own, and why the API's credential may drop them |
 | [Checking seeded copies](checking-seeded-copies.md) | The source logs digests of its whole state, in parts, whenever the voters have changed |
 | [One account](one-account.md) | A close, a save and a restore read one list of what has left a session, and one of what it owes |
 | [One path and three answers](one-path-and-three-answers.md) | A command for many sessions runs the single one, and a lookup can answer that it does not know |

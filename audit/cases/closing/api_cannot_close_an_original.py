@@ -1,7 +1,7 @@
 """A suspended session is saved and restored, and the service rejects the effect that both await. The API can close any session,
 and so must be able to close the original."""
 
-from harness import Cluster, Service, apps, case, demand, expected_to_fail, say, wait_for
+from harness import Cluster, Service, apps, case, demand, expected_to_fail, say, wait, wait_for
 from harness.api import Server
 
 TRIES = 4
@@ -12,7 +12,7 @@ class Rejecting(Service):
         return (422, b"", {}) if self.available else super().apply(headers, body)
 
 
-def close_the_original(kind_of_service):
+def suspend_and_restore(kind_of_service):
     cluster = Cluster()
     server, service = Server(cluster), kind_of_service(cluster)
     service.available = False
@@ -27,7 +27,11 @@ def close_the_original(kind_of_service):
     copys_client.must_be_served()
     service.available = True
     wait_for(lambda: apps.answered_effects(copys_client), "the copy to get its answer")
+    return cluster, server, original
 
+
+def close_the_original(kind_of_service):
+    cluster, server, original = suspend_and_restore(kind_of_service)
     for _ in range(TRIES):
         answer = server.once("close_session", id=original)
         if answer.status_code in (200, 202):
@@ -41,6 +45,16 @@ def close_the_original(kind_of_service):
 @expected_to_fail("requests could not")
 def whose_effect_was_rejected():
     close_the_original(Rejecting)
+
+
+@case("T2943")
+def says_what_an_operator_must_do():
+    cluster, server, original = suspend_and_restore(Rejecting)
+    advice = f"An operator must run `statite session close {original}`".encode()
+    answers = []
+    is_told = wait(lambda: answers.append(server.once("close_session", id=original)) or advice in answers[-1].content, 30, 0.5)
+    demand(is_told, f"the API did not name the command: {answers[-1].content}")
+    cluster.operate("session", "close", original, "--wait", "60s")
 
 
 @case("T2943")
