@@ -55,3 +55,10 @@ The median input did not change, and the live thread's waits fell only from 0.36
 | The live thread asks for it | A host that runs as root would outrank the machine unasked, and the lab's relay on one machine |
 | It asks only as far as `RLIMIT_NICE` allows | The lab would have to raise that limit, which our machine refuses |
 | Bases and replay are lowered | [Tried before](host-threads.md#what-went-wrong): on a machine that others fill, a base then starves |
+
+## Step 3: the 600
+
+**Question.** With one judge of moves, floors under the pacer and the window, and hosts started at -10, are the 600 served with no refusal and no repeated moves, where `58693543` had 665 refusals and paused for 1,151 ms?
+That collapse needed ground machines that the hypervisor starved for minutes, and sites of 65 sessions.
+
+**Method.** [The same command](where-the-time-goes-at-full-size.md#method) on as many machines, although `statite plan` asks for 255. First `fleet-150.toml` runs for 130 s on 54 of them, and the rest are borrowed only if it does not collapse.
