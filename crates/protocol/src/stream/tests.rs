@@ -142,10 +142,10 @@ fn a_move_on_a_long_path_leaves_the_window_as_it_was() {
     assert_eq!(sender.window(), 99);
 }
 
-/// T15. The stream has 200 kB a second on a wide path. After the first few, each item waits as long again for a note.
+/// T15. The stream has 200 kB a second on a wide path. After the first few, each item waits for a note.
 #[test]
 fn a_wait_for_a_note_is_not_taken_for_a_queue() {
-    for path_ms in [120, 180, 220] {
+    for (path_ms, note_ms) in [(120, 120), (180, 180), (220, 220), (4, 220), (4, 600)] {
         let (mut sender, mut receiver) = (Outbound::after(Seq(0), 0), Inbound::after(Seq(0)));
         let (mut held, mut messages, mut reports) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
         for ms in 0..5000 {
@@ -155,7 +155,7 @@ fn a_wait_for_a_note_is_not_taken_for_a_queue() {
             let item = |n: Seq| (n.0 <= ms / 5).then_some(&[0; 1000][..]);
             while let Some((first, run)) = sender.next_run(at(ms), 1400, true, item) {
                 held.push_back((
-                    if ms > path_ms { ms + path_ms } else { ms },
+                    if ms > path_ms { ms + note_ms } else { ms },
                     ms,
                     first,
                     run,
@@ -163,7 +163,10 @@ fn a_wait_for_a_note_is_not_taken_for_a_queue() {
                 ));
             }
             while let Some((_, since, first, run, probe)) = held.pop_front_if(|(due, ..)| *due <= ms) {
-                sender.on_held(first..first + run.len() as u64, at(since)..at(ms));
+                sender.on_held(
+                    first..first + run.len() as u64,
+                    Hold { wait: at(since)..at(ms), is_certain: true },
+                );
                 messages.push_back((ms + path_ms / 2, first, run, probe));
             }
             while let Some((_, first, run, probe)) = messages.pop_front_if(|(due, ..)| *due <= ms) {
@@ -175,6 +178,59 @@ fn a_wait_for_a_note_is_not_taken_for_a_queue() {
             }
         }
         let behind_ms = 5 * (1000 - sender.through().0);
-        assert!(behind_ms < 2 * path_ms + 40, "{behind_ms} ms behind on a path of {path_ms} ms");
+        assert!(behind_ms < path_ms + note_ms + 40, "{behind_ms} ms behind on a path of {path_ms} ms");
+    }
+}
+
+/// T3320. The source sends each item again once it is noted, but a station has shown the first copy by then.
+#[test]
+fn a_wait_that_a_copy_has_skipped_does_not_shorten_the_path() {
+    let mut sender = Outbound::after(Seq(0), 99);
+    for round in 0..10 {
+        let (first, began) = (sender.next_unsent(), 200 * round);
+        while sender.next_run(at(began), 1000, true, |n| (n < first + 40).then_some(&[0; 1000][..])).is_some()
+        {
+        }
+        let hold = Hold { wait: at(began)..at(began + 190), is_certain: false };
+        sender.on_held(first..sender.next_unsent(), hold);
+        sender.on_received(
+            at(began + 200),
+            &Received { through: sender.next_unsent() - 1, ..Received::default() },
+        );
+    }
+    assert_eq!((sender.path.get(), sender.through()), (Duration::from_millis(200), Seq(400)));
+}
+
+/// T12. Notes cross the same link as the items that are held for them.
+#[test]
+fn a_queue_that_delays_notes_does_not_feed_itself() {
+    for (kbit, commit_every) in [(1000, 25), (4000, 10), (4000, 100), (10_000, 250)] {
+        let (mut sender, mut receiver) = (Outbound::after(Seq(0), 0), Inbound::after(Seq(0)));
+        let (mut held, mut messages) = (VecDeque::new(), VecDeque::new());
+        let (mut free_at_us, mut noted_at) = (0, 0);
+        for ms in 0..8000 {
+            free_at_us = u64::max(free_at_us, 1000 * ms);
+            assert!(free_at_us / 1000 - ms < 250, "{free_at_us} µs at {ms} ms, on {kbit} kbit/s");
+            if ms % commit_every == 0 {
+                noted_at = free_at_us / 1000 + 2;
+            }
+            while let Some((first, run)) = sender.next_run(at(ms), 1400, true, |_| Some(&[0; 1000][..])) {
+                held.push_back((noted_at, ms, first, run, sender.probe()));
+            }
+            while let Some((_, since, first, run, probe)) = held.pop_front_if(|(due, ..)| *due <= ms) {
+                let hold = Hold { wait: at(since)..at(ms), is_certain: true };
+                sender.on_held(first..first + run.len() as u64, hold);
+                free_at_us += 8000 * (run.len() as u64 * 1000 + 80) / kbit;
+                messages.push_back((free_at_us / 1000 + 2, first, run, probe));
+            }
+            while let Some((_, first, run, probe)) = messages.pop_front_if(|(due, ..)| *due <= ms) {
+                receiver.accept(at(ms), first, run, |_, _| {});
+                receiver.on_probe(at(ms), probe);
+            }
+            if at(ms) >= receiver.report_by() {
+                sender.on_received(at(ms), &receiver.report());
+            }
+        }
+        assert!(sender.through().0 > kbit * 8 / 10, "{} items on {kbit} kbit/s", sender.through());
     }
 }
