@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Concurrent;
+using System.Collections.Generic;
 using System.IO;
 using System.Net;
 using System.Net.Security;
@@ -12,7 +13,7 @@ namespace Statite
     /// <summary>A WebSocket that never blocks its caller. One thread reads it, and another does all the writing.</summary>
     internal sealed class Connection
     {
-        const int CloseWithinMs = 1000;
+        const int CloseWithinMs = 1000, NextAddressMs = 250;
 
         readonly ConcurrentQueue<Frame> received = new ConcurrentQueue<Frame>();
         readonly BlockingCollection<Frame> unsent = new BlockingCollection<Frame>();
@@ -20,7 +21,8 @@ namespace Statite
         volatile bool isOpen, isClosing;
         volatile string failure;
 
-        public Connection(Uri address) => InBackground(() => Run(address));
+        /// <param name="turn">Which of the name's addresses is dialled first. One may accept connections and serve none.</param>
+        public Connection(Uri address, int turn) => InBackground(() => Run(address, turn));
 
         /// <summary>It stays true once the connection has ended.</summary>
         public bool HasOpened => isOpen;
@@ -51,11 +53,11 @@ namespace Statite
 
         static void InBackground(ThreadStart work) => new Thread(work) { IsBackground = true, Name = "Statite" }.Start();
 
-        void Run(Uri address)
+        void Run(Uri address, int turn)
         {
             try
             {
-                Stream stream = new NetworkStream(Dial(address));
+                Stream stream = new NetworkStream(Dial(address, turn));
                 if (address.Scheme == "wss")
                 {
                     var secure = new SslStream(stream);
@@ -66,7 +68,8 @@ namespace Statite
                 Framing.Upgrade(address, input, stream);
                 isOpen = true;
                 InBackground(() => Write(stream));
-                for (Frame frame; (frame = Framing.Read(input)).Kind != FrameKind.Close;)
+                var begun = new Fragments();
+                for (Frame frame; (frame = Framing.Read(input, begun)).Kind != FrameKind.Close;)
                 {
                     if (frame.Kind == FrameKind.Ping) Send(new Frame { Kind = FrameKind.Pong, Bytes = frame.Bytes });
                     else if (frame.Kind != FrameKind.Pong) received.Enqueue(frame);
@@ -80,25 +83,59 @@ namespace Statite
             Close();
         }
 
-        /// <summary>Tries each of the name's addresses. Closing the socket is what ends a call that is blocked on it.</summary>
-        Socket Dial(Uri address)
+        /// <summary>
+        /// Dials each of the name's addresses once the one before has failed or had a head start, and keeps the first that
+        /// answers (RFC 8305). Closing a socket is what ends a call that is blocked on it.
+        /// </summary>
+        Socket Dial(Uri address, int turn)
         {
+            IPAddress[] ips = Dns.GetHostAddresses(address.IdnHost);
+            int port = address.Port > 0 ? address.Port : address.Scheme == "wss" ? 443 : 80;
+            var outcomes = new BlockingCollection<object>();
             Exception last = new IOException($"{address.Host} has no address");
-            foreach (IPAddress ip in Dns.GetHostAddresses(address.IdnHost))
+            var sockets = new List<Socket>();
+            for (int begun = 0, failed = 0; failed < ips.Length;)
             {
-                try
+                if (begun < ips.Length) BeginDial(new IPEndPoint(ips[(turn + begun++) % ips.Length], port), sockets, outcomes);
+                if (!outcomes.TryTake(out object outcome, begun < ips.Length ? NextAddressMs : Timeout.Infinite, stop.Token)) continue;
+                if (outcome is Socket first)
                 {
-                    var socket = new Socket(ip.AddressFamily, SocketType.Stream, ProtocolType.Tcp) { NoDelay = true };
-                    stop.Token.Register(socket.Close);
-                    socket.Connect(ip, address.Port > 0 ? address.Port : address.Scheme == "wss" ? 443 : 80);
-                    return socket;
+                    sockets.FindAll(it => it != first).ForEach(it => it.Close());
+                    return first;
                 }
-                catch (SocketException error)
-                {
-                    last = error;
-                }
+                last = (Exception)outcome;
+                failed++;
             }
             throw last;
+        }
+
+        /// <summary>The outcome is the connected socket, or an exception.</summary>
+        void BeginDial(IPEndPoint target, List<Socket> sockets, BlockingCollection<object> outcomes)
+        {
+            try
+            {
+                var socket = new Socket(target.AddressFamily, SocketType.Stream, ProtocolType.Tcp) { NoDelay = true };
+                sockets.Add(socket);
+                stop.Token.Register(socket.Close);
+                InBackground(() => outcomes.Add(Connect(socket, target)));
+            }
+            catch (SocketException lacksFamily)
+            {
+                outcomes.Add(lacksFamily);
+            }
+        }
+
+        static object Connect(Socket socket, IPEndPoint target)
+        {
+            try
+            {
+                socket.Connect(target);
+                return socket;
+            }
+            catch (Exception error)
+            {
+                return error;
+            }
         }
 
         void Write(Stream stream)

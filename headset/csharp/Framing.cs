@@ -6,12 +6,28 @@ using System.Text.RegularExpressions;
 
 namespace Statite
 {
-    internal enum FrameKind { Text = 1, Binary = 2, Close = 8, Ping = 9, Pong = 10 }
+    internal enum FrameKind { Continuation = 0, Text = 1, Binary = 2, Close = 8, Ping = 9, Pong = 10 }
 
     internal struct Frame
     {
         public FrameKind Kind;
         public byte[] Bytes;
+    }
+
+    /// <summary>What has come of a message that is in fragments.</summary>
+    internal sealed class Fragments
+    {
+        public readonly MemoryStream Bytes = new MemoryStream();
+        /// <summary>Null between two messages.</summary>
+        public FrameKind? Kind;
+
+        public Frame Take()
+        {
+            var whole = new Frame { Kind = Kind.Value, Bytes = Bytes.ToArray() };
+            Kind = null;
+            Bytes.SetLength(0);
+            return whole;
+        }
     }
 
     /// <summary>
@@ -20,7 +36,7 @@ namespace Statite
     /// </summary>
     internal static class Framing
     {
-        const int LongestHead = 16 << 10, LongestFrame = 1 << 20;
+        const int LongestHead = 16 << 10, LongestMessage = 1 << 20;
 
         static readonly RandomNumberGenerator random = new RNGCryptoServiceProvider();
 
@@ -41,11 +57,29 @@ namespace Statite
                 throw new IOException($"{address} did not open a WebSocket: {answer.Split('\r')[0]}");
         }
 
-        public static Frame Read(Stream input)
+        /// <summary>
+        /// Returns the next control frame or whole message. A gateway may split a message, and put control frames between the
+        /// fragments. So <paramref name="begun"/> keeps those, from one call to the next.
+        /// </summary>
+        public static Frame Read(Stream input, Fragments begun)
+        {
+            while (true)
+            {
+                Frame frame = ReadFrame(input, LongestMessage - begun.Bytes.Length, out bool isLast);
+                if (isLast && (frame.Kind >= FrameKind.Close || (frame.Kind != FrameKind.Continuation && begun.Kind == null))) return frame;
+                if (frame.Kind >= FrameKind.Close || (frame.Kind == FrameKind.Continuation) != (begun.Kind != null))
+                    throw new IOException("a fragment is out of place");
+                begun.Kind = begun.Kind ?? frame.Kind;
+                begun.Bytes.Write(frame.Bytes, 0, frame.Bytes.Length);
+                if (isLast) return begun.Take();
+            }
+        }
+
+        static Frame ReadFrame(Stream input, long longest, out bool isLast)
         {
             byte[] head = ReadExactly(input, 2);
-            // A terminal sends each message as one frame, with no mask and no extension.
-            if ((head[0] & 0xf0) != 0x80 || (head[0] & 15) == 0 || head[1] > 127) throw new IOException("the frame is not a terminal's");
+            if ((head[0] & 0x70) != 0 || head[1] > 127) throw new IOException("the frame has a mask or an extension");
+            isLast = head[0] >= 0x80;
             ulong length = head[1];
             if (length >= 126)
             {
@@ -53,7 +87,7 @@ namespace Statite
                 length = 0;
                 foreach (byte digit in digits) length = length << 8 | digit;
             }
-            if (length > LongestFrame) throw new IOException($"a frame of {length} bytes is too long");
+            if (length > (ulong)longest) throw new IOException($"a message is longer than {LongestMessage} bytes");
             return new Frame { Kind = (FrameKind)(head[0] & 15), Bytes = ReadExactly(input, (int)length) };
         }
 

@@ -29,9 +29,9 @@ namespace Statite
         /// <summary>How many of the unacknowledged inputs it has carried.</summary>
         public int Sent;
 
-        public Link(Uri address, long now)
+        public Link(Uri address, int turn, long now)
         {
-            Connection = new Connection(address);
+            Connection = new Connection(address, turn);
             DialledAt = HeardAt = now;
         }
     }
@@ -44,16 +44,20 @@ namespace Statite
         const int ReconnectMs = 200;
         /// <summary>On a very slow link a message takes longer than that to arrive. So the wait can grow, up to these.</summary>
         const int LongestOpeningMs = 4 * SilenceMs, LongestSilenceMs = 120000;
-        /// <summary>The wait is as at first again once messages have come without a long silence for this long.</summary>
+        /// <summary>Both waits are as at first again once messages have come without a long silence for this long.</summary>
         const int SteadyMs = 10000;
         /// <summary>Another station is tried this long before a silent one is lost, so that it can serve before a refusal is due.</summary>
         const int HeadStartMs = 1000;
+        /// <summary>If the parts of an output come this far apart, the link is so slow that a longer gap is no sign of a fault.</summary>
+        const int SlowPartMs = 400;
         /// <summary>A station that no host has answered for this long is taken to be cut off.</summary>
         const int CutOffMs = 450;
         /// <summary>While no station reaches the session, each is tried for this long.</summary>
         const int TurnMs = 2 * SilenceMs;
 
         readonly Uri[] addresses;
+        /// <summary>How often each has been dialled.</summary>
+        readonly ushort[] dials;
         readonly Action<Link, string> onLeft;
         /// <summary>A connection to the next station, which takes over if it opens while the present one is still in doubt.</summary>
         Link spare;
@@ -63,6 +67,7 @@ namespace Statite
         public Stations(Uri[] addresses, Action<Link, string> onLeft)
         {
             this.addresses = addresses;
+            dials = new ushort[addresses.Length];
             this.onLeft = onLeft;
         }
 
@@ -75,14 +80,13 @@ namespace Statite
         {
             if (Current == null)
             {
-                if (now >= dialAt) Current = new Link(addresses[place], now);
+                if (now >= dialAt) Current = Dial(place, now);
                 return;
             }
             if (now - Current.HeardAt >= SilenceMs) silentAt = now;
             if (Current.Connection.Failure != null) Leave(now, Current.Connection.Failure);
             else if (now - Current.HeardAt >= Allowed)
             {
-                if (Current.Stage == Stage.Opening) allowedOpening = Math.Min(2 * allowedOpening, LongestOpeningMs);
                 AllowLongerSilence(now);
                 Leave(now, "the terminal is silent");
             }
@@ -91,9 +95,13 @@ namespace Statite
 
         public void OnHeard(long now)
         {
+            if (Current.Parts.Length > 0 && now - Current.HeardAt >= SlowPartMs)
+            {
+                allowedSilence = Math.Max(allowedSilence, 2 * SilenceMs);
+                silentAt = now;
+            }
             Current.HeardAt = now;
-            allowedOpening = SilenceMs;
-            if (now - silentAt >= SteadyMs) allowedSilence = SilenceMs;
+            if (now - silentAt >= SteadyMs) allowedOpening = allowedSilence = SilenceMs;
         }
 
         public void OnAlive(long now, long unansweredMs)
@@ -121,6 +129,8 @@ namespace Statite
             DropSpare();
         }
 
+        Link Dial(int station, long now) => new Link(addresses[station], dials[station]++, now);
+
         bool IsSilent(long now) => now - Current.HeardAt >= Allowed - HeadStartMs;
 
         bool IsInDoubt(long now) => IsSilent(now) || Current.IsRefused || Current.CutOffSince != null;
@@ -140,7 +150,7 @@ namespace Statite
             else if (now - sparedAt >= TurnMs)
             {
                 DropSpare();
-                spare = new Link(addresses[(place + 1) % addresses.Length], now);
+                spare = Dial((place + 1) % addresses.Length, now);
                 sparedAt = now;
             }
         }
@@ -151,11 +161,12 @@ namespace Statite
             spare = null;
         }
 
-        /// <summary>If the silence hid the connection's first output, the next connection needs more time for it.</summary>
+        /// <summary>A connection is being left for its silence. If that hid its opening or its first output, the next needs more time.</summary>
         void AllowLongerSilence(long now)
         {
-            if (Current.Stage != Stage.Served) return;
-            allowedSilence = Math.Min(2 * allowedSilence, LongestSilenceMs);
+            if (Current.Stage == Stage.Delivering) return;
+            if (Current.Stage == Stage.Opening) allowedOpening = Math.Min(2 * allowedOpening, LongestOpeningMs);
+            else allowedSilence = Math.Min(2 * allowedSilence, LongestSilenceMs);
             silentAt = now;
         }
     }

@@ -3,6 +3,7 @@ const REFUSE_MS = 1800;
 const LONGEST_SILENCE_MS = 120_000;
 const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 const STEADY_MS = 10_000;
+const SLOW_PART_MS = 400;
 const WATCH_MS = 50;
 const ABSENT_MS = 1100;
 const OPEN_WITHIN_MS = 5000;
@@ -26,7 +27,8 @@ const MAX_LIVE_BYTES = 16 << 20;
 const SMALL_BYTES = 2 << 10;
 const STALLED_MS = 500;
 const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
-const [PROBE_MS, PROBE_LIFE_MS] = [80, 400];
+const HANG_MS = 80;
+const [PROBE_MS, LONGEST_PROBE_MS, PROBE_DOUBLING_MS] = [200, 3000, 6000];
 const [MOST_FAILURES, LONGEST_PROBING_MS] = [3, 120_000];
 class RecentBytes {
     acknowledgements = [];
@@ -172,6 +174,8 @@ export class Session {
     pieces = [];
     probedAt = 0;
     redials = 0;
+    dialMs;
+    linkSilentSince;
     canProbe = false;
     failures = [];
     position;
@@ -317,18 +321,35 @@ export class Session {
     }
     probeWhileHanging(now, socket) {
         const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
-        const hangsAfter = this.connectedAt + PROBE_MS * 2 ** Math.max(0, this.redials - 1);
-        if (!isHanging() || now < Math.max(hangsAfter, this.probedAt + PROBE_MS))
+        if (!isHanging() || this.linkSilentSince === undefined || this.dialMs === undefined)
+            return;
+        const hangsAfter = this.connectedAt + Math.max(HANG_MS, 2 * this.dialMs) * 2 ** Math.max(0, this.redials - 1);
+        if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs()))
             return;
         this.probedAt = now;
         const onAnswer = () => {
             if (!isHanging())
                 return;
-            this.redials++;
+            [this.redials, this.linkSilentSince, this.dialMs] = [this.redials + 1, performance.now(), performance.now() - now];
             this.hangUp();
             this.connect();
         };
-        void probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
+        void this.probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
+    }
+    probePauseMs() {
+        const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
+        const grown = PROBE_MS * 2 ** Math.max(0, silentMs / PROBE_DOUBLING_MS - 1);
+        return Math.min(Math.max(grown, 2 * (this.dialMs ?? 0)), LONGEST_PROBE_MS);
+    }
+    async probe(url) {
+        const signal = AbortSignal.timeout(Math.floor(2 * this.probePauseMs()));
+        try {
+            await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+            return "answered";
+        }
+        catch {
+            return signal.aborted ? "silent" : "failed";
+        }
     }
     excuseAbsence(now) {
         const absence = now - this.watchedAt;
@@ -347,8 +368,11 @@ export class Session {
             this.connect();
         }
     }
+    get allowedMs() {
+        return this.stage === "opening" ? this.allowedOpening : this.allowedSilence;
+    }
     isStationSilent(now) {
-        return now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
+        return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
     }
     doubtsStation(now) {
         return this.isStationSilent(now) || this.isStationRefused || this.cutOffSince !== undefined;
@@ -386,16 +410,13 @@ export class Session {
     }
     onSilence(now) {
         this.silentAt = now;
-        if (this.stage === "opening") {
-            if (now - this.heardAt < this.allowedOpening)
-                return;
-            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
-            return this.reconnect();
-        }
-        if (now - this.heardAt >= this.allowedSilence) {
+        if (now - this.heardAt >= this.allowedMs) {
+            this.linkSilentSince ??= this.heardAt;
             this.allowLongerSilence();
             return this.reconnect();
         }
+        if (this.stage === "opening")
+            return;
         if (!this.isRefused && this.unservedSince === undefined) {
             this.beginWaitAtSilence();
             this.awaitsMessage = true;
@@ -409,16 +430,23 @@ export class Session {
         this.control({ type: "confirm", through: this.position.outputs });
     }
     allowLongerSilence() {
-        if (this.stage !== "served")
+        if (this.stage === "delivering")
             return;
-        this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+        if (this.stage === "opening")
+            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
+        else
+            this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
         this.silentAt = performance.now();
     }
     onHeard() {
-        [this.heardAt, this.allowedOpening, this.mayExcuse] = [performance.now(), REFUSE_MS, true];
+        const now = performance.now();
+        if (this.parts.length > 0 && now - this.heardAt >= SLOW_PART_MS) {
+            [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
+        }
+        [this.heardAt, this.linkSilentSince, this.mayExcuse] = [now, undefined, true];
         this.failures[this.station] = 0;
         if (this.heardAt - this.silentAt >= STEADY_MS)
-            this.allowedSilence = REFUSE_MS;
+            this.allowedOpening = this.allowedSilence = REFUSE_MS;
         if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
             this.unservedSince = undefined;
             if (this.isRefused)
@@ -446,7 +474,7 @@ export class Session {
         const seemsDown = (this.failures[this.station] ?? 0) >= MOST_FAILURES && performance.now() - this.connectedAt < LONGEST_PROBING_MS;
         if (!seemsDown || !this.canProbe || this.closed)
             return this.connect();
-        void probe(this.urls[this.station]).then((outcome) => {
+        void this.probe(this.urls[this.station]).then((outcome) => {
             if (outcome !== "failed")
                 return this.connect();
             this.station = (this.station + 1) % this.urls.length;
@@ -457,12 +485,12 @@ export class Session {
         this.stage = "served";
         if (this.canProbe || !("location" in globalThis))
             return;
-        void probe(this.urls[this.station]).then((outcome) => (this.canProbe ||= outcome === "answered"));
+        void this.probe(this.urls[this.station]).then((outcome) => (this.canProbe ||= outcome === "answered"));
     }
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;
         const resume = served ? { acknowledged, outputs, digest, seal } : null;
-        this.mayExcuse = true;
+        [this.mayExcuse, this.dialMs] = [true, performance.now() - this.connectedAt];
         const [afresh, { tracks }] = [this.isAfresh, this.options];
         this.control({ type: "open", token: this.token, resume, afresh, tracks, output_parts: true, confirms: true });
     }
@@ -685,16 +713,6 @@ export function holderOf(token) {
 export function tokenBytes(token) {
     const digits = /statite1\.((?:[\w-]{4})*)/.exec(token)?.[1] ?? "";
     return atob(digits.replace(/-/g, "+").replace(/_/g, "/"));
-}
-async function probe(url) {
-    const signal = AbortSignal.timeout(PROBE_LIFE_MS);
-    try {
-        await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
-        return "answered";
-    }
-    catch {
-        return signal.aborted ? "silent" : "failed";
-    }
 }
 function discard(socket) {
     if (!socket)

@@ -9,8 +9,10 @@ const REFUSE_MS = 1800;
 const LONGEST_SILENCE_MS = 120_000;
 /** The first message of a connection takes several round trips. The wait for it grows too, up to this. */
 const LONGEST_OPENING_MS = 4 * REFUSE_MS;
-/** The allowed silence is as at first again once messages have come without a long silence for this long. */
+/** Both waits are as at first again once messages have come without a long silence for this long. */
 const STEADY_MS = 10_000;
+/** If the parts of an output come this far apart, the link is so slow that a longer gap is no sign of a fault. */
+const SLOW_PART_MS = 400;
 const WATCH_MS = 50;
 /** Timers that have not run for this long were held up by the program itself. A hidden page's run once a second. */
 const ABSENT_MS = 1100;
@@ -51,8 +53,13 @@ const SMALL_BYTES = 2 << 10;
 const STALLED_MS = 500;
 /** A stream of live inputs that is full times its round trip this often, or after this many of them. */
 const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
-/** How often a client with live data tests a link on which its connection hangs, and for how long. */
-const [PROBE_MS, PROBE_LIFE_MS] = [80, 400];
+/** A dial hangs once it has taken this long, and twice as long as the last that worked. */
+const HANG_MS = 80;
+/**
+ * The pause between probes of a silent link. Over TLS each is a whole handshake, and a link that they have filled looks
+ * like one that is down. So the pause doubles with each `PROBE_DOUBLING_MS` after the first, until the slowest link has room.
+ */
+const [PROBE_MS, LONGEST_PROBE_MS, PROBE_DOUBLING_MS] = [200, 3000, 6000];
 /** A station that has failed this often in a row is dialled only once a probe has not failed, or after this long. */
 const [MOST_FAILURES, LONGEST_PROBING_MS] = [3, 120_000];
 
@@ -349,6 +356,10 @@ export class Session {
   /** When the link was last tested, and how many connections in a row have been given up because it worked. */
   private probedAt = 0;
   private redials = 0;
+  /** How long the last dial or probe that worked took. */
+  private dialMs: number | undefined;
+  /** When the link last carried anything, if a connection has since been given up for its silence. */
+  private linkSilentSince: number | undefined;
   /** A probe has been answered, so no policy of the page's forbids them. */
   private canProbe = false;
   /** By station, how many connections have failed since it was last heard. */
@@ -532,17 +543,35 @@ export class Session {
    */
   private probeWhileHanging(now: number, socket: WebSocket): void {
     const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
+    if (!isHanging() || this.linkSilentSince === undefined || this.dialMs === undefined) return;
     // The first redial may be given a dead connection from a pool. After that, an upgrade gets twice as long each time.
-    const hangsAfter = this.connectedAt + PROBE_MS * 2 ** Math.max(0, this.redials - 1);
-    if (!isHanging() || now < Math.max(hangsAfter, this.probedAt + PROBE_MS)) return;
+    const hangsAfter = this.connectedAt + Math.max(HANG_MS, 2 * this.dialMs) * 2 ** Math.max(0, this.redials - 1);
+    if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs())) return;
     this.probedAt = now;
     const onAnswer = () => {
       if (!isHanging()) return;
-      this.redials++;
+      [this.redials, this.linkSilentSince, this.dialMs] = [this.redials + 1, performance.now(), performance.now() - now];
       this.hangUp();
       this.connect();
     };
-    void probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
+    void this.probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
+  }
+
+  private probePauseMs(): number {
+    const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
+    const grown = PROBE_MS * 2 ** Math.max(0, silentMs / PROBE_DOUBLING_MS - 1);
+    return Math.min(Math.max(grown, 2 * (this.dialMs ?? 0)), LONGEST_PROBE_MS);
+  }
+
+  /** Tests a station with a plain request. It lasts for two pauses, so no more than two are under way. */
+  private async probe(url: string): Promise<"answered" | "failed" | "silent"> {
+    const signal = AbortSignal.timeout(Math.floor(2 * this.probePauseMs()));
+    try {
+      await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+      return "answered";
+    } catch {
+      return signal.aborted ? "silent" : "failed";
+    }
   }
 
   /** While the program was busy or suspended it read nothing and dialled nothing, so that time says nothing of the session. */
@@ -562,8 +591,12 @@ export class Session {
     }
   }
 
+  private get allowedMs(): number {
+    return this.stage === "opening" ? this.allowedOpening : this.allowedSilence;
+  }
+
   private isStationSilent(now: number): boolean {
-    return now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
+    return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
   }
 
   private doubtsStation(now: number): boolean {
@@ -603,15 +636,12 @@ export class Session {
 
   private onSilence(now: number): void {
     this.silentAt = now;
-    if (this.stage === "opening") {
-      if (now - this.heardAt < this.allowedOpening) return;
-      this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
-      return this.reconnect();
-    }
-    if (now - this.heardAt >= this.allowedSilence) {
+    if (now - this.heardAt >= this.allowedMs) {
+      this.linkSilentSince ??= this.heardAt;
       this.allowLongerSilence();
       return this.reconnect();
     }
+    if (this.stage === "opening") return;
     if (!this.isRefused && this.unservedSince === undefined) {
       this.beginWaitAtSilence();
       this.awaitsMessage = true;
@@ -627,17 +657,22 @@ export class Session {
     this.control({ type: "confirm", through: this.position.outputs });
   }
 
-  /** A connection is being left for its silence. If that hid its first output, the next one needs more time for it. */
+  /** A connection is being left for its silence. If that hid its opening or its first output, the next needs more time. */
   private allowLongerSilence(): void {
-    if (this.stage !== "served") return;
-    this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+    if (this.stage === "delivering") return;
+    if (this.stage === "opening") this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
+    else this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
     this.silentAt = performance.now();
   }
 
   private onHeard(): void {
-    [this.heardAt, this.allowedOpening, this.mayExcuse] = [performance.now(), REFUSE_MS, true];
+    const now = performance.now();
+    if (this.parts.length > 0 && now - this.heardAt >= SLOW_PART_MS) {
+      [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
+    }
+    [this.heardAt, this.linkSilentSince, this.mayExcuse] = [now, undefined, true];
     this.failures[this.station] = 0;
-    if (this.heardAt - this.silentAt >= STEADY_MS) this.allowedSilence = REFUSE_MS;
+    if (this.heardAt - this.silentAt >= STEADY_MS) this.allowedOpening = this.allowedSilence = REFUSE_MS;
     if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
       this.unservedSince = undefined;
       if (this.isRefused) this.onService();
@@ -667,7 +702,7 @@ export class Session {
   private connectUnlessDown(): void {
     const seemsDown = (this.failures[this.station] ?? 0) >= MOST_FAILURES && performance.now() - this.connectedAt < LONGEST_PROBING_MS;
     if (!seemsDown || !this.canProbe || this.closed) return this.connect();
-    void probe(this.urls[this.station]!).then((outcome) => {
+    void this.probe(this.urls[this.station]!).then((outcome) => {
       if (outcome !== "failed") return this.connect();
       this.station = (this.station + 1) % this.urls.length;
       setTimeout(() => this.connectUnlessDown(), RECONNECT_MS);
@@ -678,13 +713,13 @@ export class Session {
     this.stage = "served";
     // Only browsers delay dials.
     if (this.canProbe || !("location" in globalThis)) return;
-    void probe(this.urls[this.station]!).then((outcome) => (this.canProbe ||= outcome === "answered"));
+    void this.probe(this.urls[this.station]!).then((outcome) => (this.canProbe ||= outcome === "answered"));
   }
 
   private open(): void {
     const { served, acknowledged, outputs, digest, seal } = this.position;
     const resume = served ? { acknowledged, outputs, digest, seal } : null;
-    this.mayExcuse = true;
+    [this.mayExcuse, this.dialMs] = [true, performance.now() - this.connectedAt];
     const [afresh, { tracks }] = [this.isAfresh, this.options];
     // Nothing of a message is seen until it is whole, so a large one on a slow link would pass for a silent terminal.
     this.control({ type: "open", token: this.token, resume, afresh, tracks, output_parts: true, confirms: true });
@@ -915,17 +950,6 @@ export function holderOf(token: string): string | undefined {
 export function tokenBytes(token: string): string {
   const digits = /statite1\.((?:[\w-]{4})*)/.exec(token)?.[1] ?? "";
   return atob(digits.replace(/-/g, "+").replace(/_/g, "/"));
-}
-
-/** Tests a station with a plain request. */
-async function probe(url: string): Promise<"answered" | "failed" | "silent"> {
-  const signal = AbortSignal.timeout(PROBE_LIFE_MS);
-  try {
-    await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
-    return "answered";
-  } catch {
-    return signal.aborted ? "silent" : "failed";
-  }
 }
 
 function discard(socket: WebSocket | undefined): void {
