@@ -165,6 +165,213 @@ class LiveInputs {
         queueMicrotask(() => this.handlers.liveDropped?.(ticket));
     }
 }
+class Stations {
+    urls;
+    connection;
+    socket;
+    stage = "opening";
+    isRefused = false;
+    dialledAt = 0;
+    heardAt = 0;
+    cutOffSince;
+    place = 0;
+    spare;
+    sparedAt = -Infinity;
+    allowedOpening = REFUSE_MS;
+    allowedSilence = REFUSE_MS;
+    silentAt = -Infinity;
+    linkSilentSince;
+    dialMs;
+    probedAt = 0;
+    redials = 0;
+    canProbe = false;
+    failures = [];
+    isClosed = false;
+    constructor(urls, connection) {
+        this.urls = urls;
+        this.connection = connection;
+        if (urls.length === 0)
+            throw new RangeError("a session needs at least one address");
+        for (const each of urls.slice(1)) {
+            if (!/^(ws|http)s?:$/.test(new URL(each).protocol))
+                throw new TypeError(`${each} is not a WebSocket's address`);
+        }
+    }
+    get unansweredSince() {
+        return this.cutOffSince ?? this.heardAt;
+    }
+    dial() {
+        this.hangUp();
+        if (!this.isClosed)
+            this.adopt(new WebSocket(this.urls[this.place]), performance.now());
+    }
+    leave(successor) {
+        const [since, pause] = [this.unansweredSince, this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS];
+        this.hangUp();
+        [this.place, this.redials] = [this.nextPlace, 0];
+        if (successor) {
+            this.adopt(successor, this.sparedAt);
+            this.onOpen();
+        }
+        else {
+            setTimeout(() => this.dialUnlessDown(), pause);
+        }
+        this.connection.left(since);
+    }
+    close() {
+        this.isClosed = true;
+        this.hangUp();
+    }
+    watch(now, hasLiveData) {
+        if (!this.socket)
+            return;
+        if (now - this.heardAt >= REFUSE_MS)
+            this.silentAt = now;
+        if (now - this.heardAt >= this.allowedMs) {
+            this.linkSilentSince ??= this.heardAt;
+            this.allowLongerSilence();
+            return this.leave();
+        }
+        if (this.urls.length > 1)
+            this.tryTheNext(now);
+        if (hasLiveData)
+            this.probeWhileHanging(now, this.socket);
+    }
+    excuse(later) {
+        this.heardAt = later(this.heardAt);
+        if (this.cutOffSince !== undefined)
+            this.cutOffSince = later(this.cutOffSince);
+    }
+    onHeard(isWithinOutput) {
+        const now = performance.now();
+        if (isWithinOutput && now - this.heardAt >= SLOW_PART_MS) {
+            [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
+        }
+        [this.heardAt, this.linkSilentSince, this.failures[this.place]] = [now, undefined, 0];
+        if (now - this.silentAt >= STEADY_MS)
+            this.allowedOpening = this.allowedSilence = REFUSE_MS;
+    }
+    onAlive(unansweredMs) {
+        this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
+        if (this.stage !== "opening" && !this.isInDoubt(performance.now()))
+            this.sparedAt = -Infinity;
+    }
+    onMoved() {
+        this.isRefused = false;
+        if (this.stage !== "opening")
+            return;
+        this.stage = "served";
+        if (this.canProbe || !("location" in globalThis))
+            return;
+        void this.probe().then((outcome) => (this.canProbe ||= outcome === "answered"));
+    }
+    get nextPlace() {
+        return (this.place + 1) % this.urls.length;
+    }
+    get allowedMs() {
+        return this.stage === "opening" ? this.allowedOpening : this.allowedSilence;
+    }
+    isSilent(now) {
+        return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
+    }
+    isInDoubt(now) {
+        return this.isSilent(now) || this.isRefused || this.cutOffSince !== undefined;
+    }
+    allowLongerSilence() {
+        if (this.stage === "delivering")
+            return;
+        if (this.stage === "opening")
+            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
+        else
+            this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+        this.silentAt = performance.now();
+    }
+    adopt(socket, dialledAt) {
+        [this.socket, this.dialledAt, this.heardAt] = [socket, dialledAt, performance.now()];
+        socket.binaryType = "arraybuffer";
+        socket.onopen = () => this.onOpen();
+        socket.onmessage = ({ data }) => this.connection.message(data);
+        socket.onerror = socket.onclose = () => {
+            this.failures[this.place] = (this.failures[this.place] ?? 0) + 1;
+            this.leave();
+        };
+    }
+    onOpen() {
+        this.dialMs = performance.now() - this.dialledAt;
+        this.connection.opened();
+    }
+    hangUp() {
+        discard(this.socket);
+        this.dropSpare();
+        this.socket = this.cutOffSince = undefined;
+        [this.stage, this.isRefused] = ["opening", false];
+        this.connection.ended();
+    }
+    tryTheNext(now) {
+        if (!this.isInDoubt(now))
+            return this.dropSpare();
+        if (now - this.sparedAt < TURN_MS)
+            return;
+        this.dropSpare();
+        const spare = new WebSocket(this.urls[this.nextPlace]);
+        [this.spare, this.sparedAt] = [spare, now];
+        spare.onerror = spare.onclose = () => this.dropSpare();
+        spare.onopen = () => {
+            if (!this.isInDoubt(performance.now()))
+                return this.dropSpare();
+            if (this.isSilent(performance.now()))
+                this.allowLongerSilence();
+            this.spare = undefined;
+            this.leave(spare);
+        };
+    }
+    dropSpare() {
+        discard(this.spare);
+        this.spare = undefined;
+    }
+    dialUnlessDown() {
+        const seemsDown = (this.failures[this.place] ?? 0) >= MOST_FAILURES && performance.now() - this.dialledAt < LONGEST_PROBING_MS;
+        if (!seemsDown || !this.canProbe || this.isClosed)
+            return this.dial();
+        void this.probe().then((outcome) => {
+            if (outcome !== "failed")
+                return this.dial();
+            this.place = this.nextPlace;
+            setTimeout(() => this.dialUnlessDown(), RECONNECT_MS);
+        });
+    }
+    probeWhileHanging(now, socket) {
+        const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
+        if (!isHanging() || this.linkSilentSince === undefined || this.dialMs === undefined)
+            return;
+        const hangsAfter = this.dialledAt + Math.max(HANG_MS, 2 * this.dialMs) * 2 ** Math.max(0, this.redials - 1);
+        if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs()))
+            return;
+        this.probedAt = now;
+        const onAnswer = () => {
+            if (!isHanging())
+                return;
+            [this.redials, this.linkSilentSince, this.dialMs] = [this.redials + 1, performance.now(), performance.now() - now];
+            this.dial();
+        };
+        void this.probe().then((outcome) => outcome === "answered" && onAnswer());
+    }
+    probePauseMs() {
+        const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
+        const grown = PROBE_MS * 2 ** Math.max(0, silentMs / PROBE_DOUBLING_MS - 1);
+        return Math.min(Math.max(grown, 2 * (this.dialMs ?? 0)), LONGEST_PROBE_MS);
+    }
+    async probe() {
+        const signal = AbortSignal.timeout(Math.floor(2 * this.probePauseMs()));
+        try {
+            await fetch(this.urls[this.place].replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+            return "answered";
+        }
+        catch {
+            return signal.aborted ? "silent" : "failed";
+        }
+    }
+}
 export class Session {
     token;
     handlers;
@@ -172,36 +379,18 @@ export class Session {
     live;
     carriesOn;
     pieces = [];
-    probedAt = 0;
-    redials = 0;
-    dialMs;
-    linkSilentSince;
-    canProbe = false;
-    failures = [];
+    stations;
     position;
     standing;
     keptBytes;
     term = 0;
     closed = false;
-    socket;
-    urls;
-    station = 0;
-    spare;
-    sparedAt = -Infinity;
-    cutOffSince;
-    isStationRefused = false;
-    connectedAt = 0;
     uplink = new Uplink(0);
     stuckOutputBytes = 0;
     parts = [];
     sent = 0;
     sentBytes = 0;
     window = 0;
-    heardAt = 0;
-    stage = "opening";
-    allowedSilence = REFUSE_MS;
-    allowedOpening = REFUSE_MS;
-    silentAt = -Infinity;
     remindedAt = 0;
     awaitsMessage = false;
     waitingSince = performance.now();
@@ -220,13 +409,12 @@ export class Session {
         this.options = options;
         options.tracks?.forEach(checkedTrack);
         this.carriesOn = Boolean(position ?? options.afresh);
-        this.urls = [url].flat();
-        if (this.urls.length === 0)
-            throw new RangeError("a session needs at least one address");
-        for (const each of this.urls.slice(1)) {
-            if (!/^(ws|http)s?:$/.test(new URL(each).protocol))
-                throw new TypeError(`${each} is not a WebSocket's address`);
-        }
+        this.stations = new Stations([url].flat(), {
+            opened: () => this.open(),
+            message: (data) => this.onMessage(data),
+            ended: () => this.onEnded(),
+            left: (since) => this.onLeft(since),
+        });
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
         this.position.unacknowledged = checkedInputs(this.position);
         this.takeToken(token);
@@ -238,7 +426,7 @@ export class Session {
         if (unserved < 2 * REFUSE_MS)
             this.beginWait(performance.now() - (position?.unservedMs ?? 0));
         this.watchdog = setInterval(() => this.watch(), WATCH_MS);
-        this.connect();
+        this.stations.dial();
     }
     send(payload) {
         if (this.closed)
@@ -270,9 +458,9 @@ export class Session {
     }
     close() {
         this.closed = true;
+        this.stations.close();
         this.excuseAbsence(performance.now());
         clearInterval(this.watchdog);
-        this.hangUp();
         while (this.keepLive(Infinity, () => true))
             ;
         const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
@@ -287,6 +475,12 @@ export class Session {
         if (holder !== undefined && holder !== owner)
             throw new TypeError(`the token is for ${holder}, and the position for ${owner}`);
         this.token = token;
+    }
+    get socket() {
+        return this.stations.socket;
+    }
+    get isServed() {
+        return this.stations.stage !== "opening";
     }
     get isAfresh() {
         return this.options.afresh === true && !this.position.served && this.pending === 0;
@@ -307,48 +501,13 @@ export class Session {
         const now = performance.now();
         this.excuseAbsence(now);
         this.pump();
-        if (this.socket && now - this.heardAt >= REFUSE_MS)
+        this.stations.watch(now, Boolean(this.live ?? this.options.tracks?.length));
+        if (this.isServed && now - this.stations.heardAt >= REFUSE_MS)
             this.onSilence(now);
-        if (this.socket && this.urls.length > 1)
-            this.watchStation(now);
-        if (this.socket && (this.live || this.options.tracks?.length))
-            this.probeWhileHanging(now, this.socket);
         if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
             [this.isRefused, this.awaited] = [true, 0];
             const message = "the terminal was lost, and the session has not served this client since";
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
-        }
-    }
-    probeWhileHanging(now, socket) {
-        const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
-        if (!isHanging() || this.linkSilentSince === undefined || this.dialMs === undefined)
-            return;
-        const hangsAfter = this.connectedAt + Math.max(HANG_MS, 2 * this.dialMs) * 2 ** Math.max(0, this.redials - 1);
-        if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs()))
-            return;
-        this.probedAt = now;
-        const onAnswer = () => {
-            if (!isHanging())
-                return;
-            [this.redials, this.linkSilentSince, this.dialMs] = [this.redials + 1, performance.now(), performance.now() - now];
-            this.hangUp();
-            this.connect();
-        };
-        void this.probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
-    }
-    probePauseMs() {
-        const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
-        const grown = PROBE_MS * 2 ** Math.max(0, silentMs / PROBE_DOUBLING_MS - 1);
-        return Math.min(Math.max(grown, 2 * (this.dialMs ?? 0)), LONGEST_PROBE_MS);
-    }
-    async probe(url) {
-        const signal = AbortSignal.timeout(Math.floor(2 * this.probePauseMs()));
-        try {
-            await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
-            return "answered";
-        }
-        catch {
-            return signal.aborted ? "silent" : "failed";
         }
     }
     excuseAbsence(now) {
@@ -358,67 +517,16 @@ export class Session {
             return;
         this.mayExcuse = false;
         const later = (time) => Math.min(time + absence, now);
-        [this.heardAt, this.waitingSince] = [later(this.heardAt), later(this.waitingSince)];
-        if (this.cutOffSince !== undefined)
-            this.cutOffSince = later(this.cutOffSince);
+        this.stations.excuse(later);
+        this.waitingSince = later(this.waitingSince);
         if (this.unservedSince !== undefined)
             this.unservedSince = later(this.unservedSince);
-        if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0) {
-            this.hangUp();
-            this.connect();
-        }
-    }
-    get allowedMs() {
-        return this.stage === "opening" ? this.allowedOpening : this.allowedSilence;
-    }
-    isStationSilent(now) {
-        return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
-    }
-    doubtsStation(now) {
-        return this.isStationSilent(now) || this.isStationRefused || this.cutOffSince !== undefined;
-    }
-    watchStation(now) {
-        if (!this.doubtsStation(now))
-            return this.dropSpare();
-        if (now - this.sparedAt < TURN_MS)
-            return;
-        this.dropSpare();
-        const next = (this.station + 1) % this.urls.length;
-        const spare = new WebSocket(this.urls[next]);
-        [this.spare, this.sparedAt] = [spare, now];
-        spare.onerror = spare.onclose = () => this.dropSpare();
-        spare.onopen = () => {
-            if (!this.doubtsStation(performance.now()))
-                return this.dropSpare();
-            if (this.isStationSilent(performance.now()))
-                this.allowLongerSilence();
-            this.spare = undefined;
-            this.leaveStation();
-            this.adopt(spare, now);
-            this.open();
-            this.handlers.disconnected?.();
-        };
-    }
-    dropSpare() {
-        discard(this.spare);
-        this.spare = undefined;
-    }
-    onAlive(unansweredMs) {
-        this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
-        if (this.stage !== "opening" && !this.doubtsStation(performance.now()))
-            this.sparedAt = -Infinity;
+        if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0)
+            this.stations.dial();
     }
     onSilence(now) {
-        this.silentAt = now;
-        if (now - this.heardAt >= this.allowedMs) {
-            this.linkSilentSince ??= this.heardAt;
-            this.allowLongerSilence();
-            return this.reconnect();
-        }
-        if (this.stage === "opening")
-            return;
         if (!this.isRefused && this.unservedSince === undefined) {
-            this.beginWaitAtSilence();
+            this.beginWaitAtSilence(this.stations.unansweredSince);
             this.awaitsMessage = true;
         }
         this.remind(now, REFUSE_MS);
@@ -429,33 +537,24 @@ export class Session {
         this.remindedAt = now;
         this.control({ type: "confirm", through: this.position.outputs });
     }
-    allowLongerSilence() {
-        if (this.stage === "delivering")
-            return;
-        if (this.stage === "opening")
-            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
-        else
-            this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
-        this.silentAt = performance.now();
-    }
-    onHeard() {
-        const now = performance.now();
-        if (this.parts.length > 0 && now - this.heardAt >= SLOW_PART_MS) {
-            [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
-        }
-        [this.heardAt, this.linkSilentSince, this.mayExcuse] = [now, undefined, true];
-        this.failures[this.station] = 0;
-        if (this.heardAt - this.silentAt >= STEADY_MS)
-            this.allowedOpening = this.allowedSilence = REFUSE_MS;
+    onMessage(data) {
+        this.stations.onHeard(this.parts.length > 0);
+        this.mayExcuse = true;
         if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
             this.unservedSince = undefined;
             if (this.isRefused)
                 this.onService();
         }
         this.awaitsMessage = false;
+        if (this.closed)
+            return;
+        if (typeof data === "string")
+            this.onControl(JSON.parse(data));
+        else
+            this.onOutput(data);
     }
-    beginWaitAtSilence() {
-        this.beginWait(Math.min(this.cutOffSince ?? this.heardAt, this.pending > 0 ? this.waitingSince : Infinity));
+    beginWaitAtSilence(since) {
+        this.beginWait(Math.min(since, this.pending > 0 ? this.waitingSince : Infinity));
     }
     beginWait(since) {
         [this.unservedSince, this.awaited] = [since, this.position.acknowledged + this.pending];
@@ -466,77 +565,28 @@ export class Session {
         this.isRefused = false;
         this.handlers.serving?.();
     }
-    connect() {
-        if (!this.closed)
-            this.adopt(new WebSocket(this.urls[this.station]), performance.now());
-    }
-    connectUnlessDown() {
-        const seemsDown = (this.failures[this.station] ?? 0) >= MOST_FAILURES && performance.now() - this.connectedAt < LONGEST_PROBING_MS;
-        if (!seemsDown || !this.canProbe || this.closed)
-            return this.connect();
-        void this.probe(this.urls[this.station]).then((outcome) => {
-            if (outcome !== "failed")
-                return this.connect();
-            this.station = (this.station + 1) % this.urls.length;
-            setTimeout(() => this.connectUnlessDown(), RECONNECT_MS);
-        });
-    }
-    onFirstMoved() {
-        this.stage = "served";
-        if (this.canProbe || !("location" in globalThis))
-            return;
-        void this.probe(this.urls[this.station]).then((outcome) => (this.canProbe ||= outcome === "answered"));
-    }
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;
         const resume = served ? { acknowledged, outputs, digest, seal } : null;
-        [this.mayExcuse, this.dialMs] = [true, performance.now() - this.connectedAt];
+        this.mayExcuse = true;
         const [afresh, { tracks }] = [this.isAfresh, this.options];
         this.control({ type: "open", token: this.token, resume, afresh, tracks, output_parts: true, confirms: true });
     }
-    adopt(socket, dialledAt) {
-        [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
-        socket.binaryType = "arraybuffer";
-        socket.onopen = () => this.open();
-        socket.onmessage = ({ data }) => {
-            this.onHeard();
-            if (this.socket !== socket)
-                return;
-            if (typeof data === "string")
-                this.onControl(JSON.parse(data));
-            else
-                this.onOutput(data);
-        };
-        socket.onerror = socket.onclose = () => {
-            this.failures[this.station] = (this.failures[this.station] ?? 0) + 1;
-            this.reconnect();
-        };
-    }
-    hangUp() {
-        discard(this.socket);
-        this.dropSpare();
-        this.socket = this.cutOffSince = this.standing = undefined;
-        [this.parts, this.pieces] = [[], []];
+    onEnded() {
+        [this.standing, this.parts, this.pieces] = [undefined, [], []];
         this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
-        [this.stage, this.awaitsMessage, this.awaitsReopened, this.isStationRefused] = ["opening", false, false, false];
+        this.awaitsMessage = this.awaitsReopened = false;
     }
-    leaveStation() {
+    onLeft(unansweredSince) {
         if (this.unservedSince === undefined)
-            this.beginWaitAtSilence();
-        this.hangUp();
-        [this.station, this.redials] = [(this.station + 1) % this.urls.length, 0];
-    }
-    reconnect() {
-        const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
-        this.leaveStation();
-        setTimeout(() => this.connectUnlessDown(), pause);
+            this.beginWaitAtSilence(unansweredSince);
         this.handlers.disconnected?.();
     }
     onControl(message) {
         switch (message.type) {
             case "opened":
                 this.window = message.window;
-                this.uplink = new Uplink(performance.now() - this.connectedAt);
+                this.uplink = new Uplink(performance.now() - this.stations.dialledAt);
                 this.confirm();
                 this.pump();
                 this.setCongested(false);
@@ -551,9 +601,7 @@ export class Session {
                 this.takeStanding();
                 if (this.closed)
                     return;
-                this.isStationRefused = false;
-                if (this.stage === "opening")
-                    this.onFirstMoved();
+                this.stations.onMoved();
                 this.pump();
                 if (message.term > this.term) {
                     this.term = message.term;
@@ -571,21 +619,21 @@ export class Session {
             case "settled":
                 return this.onSettled(message.first, message.last);
             case "alive":
-                return this.onAlive(message.unanswered_ms ?? 0);
+                return this.stations.onAlive(message.unanswered_ms ?? 0);
             case "congested":
                 return this.setCongested(message.congested);
             case "refused":
                 if (!message.can_reopen)
                     this.close();
                 [this.isRefused, this.awaitsReopened, this.unservedSince] = [true, true, undefined];
-                this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
+                this.stations.isRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
                 return this.handlers.refused?.(message);
             case "reopened":
-                this.isStationRefused = this.awaitsReopened = false;
+                this.stations.isRefused = this.awaitsReopened = false;
                 return this.onService();
             case "error":
                 if (message.code === "unavailable")
-                    return this.reconnect();
+                    return this.stations.leave();
                 this.close();
                 return this.handlers.failed?.(message.code, message.message);
         }
@@ -643,7 +691,7 @@ export class Session {
             return this.remind(performance.now(), PART_CONFIRM_MS);
         }
         const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
-        this.stage = "delivering";
+        this.stations.stage = "delivering";
         this.position.outputs = Number(head.getBigUint64(0));
         this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
         if (!this.confirming) {
@@ -657,7 +705,7 @@ export class Session {
         const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
         this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + 16 + payload.length : 0;
         if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES)
-            this.reconnect();
+            this.stations.leave();
     }
     onPiece(head, piece) {
         const [number, track, isLast] = [Number(head.getBigUint64(8)), head.getUint8(16), head.getUint8(17) === 1];
@@ -680,19 +728,19 @@ export class Session {
             return;
         const now = performance.now();
         const isStalled = this.pending > 0 && now - this.waitingSince > STALLED_MS;
-        const isServed = this.stage !== "opening" && !this.isRefused && !this.isCongested && !isStalled;
+        const isServed = this.isServed && !this.isRefused && !this.isCongested && !isStalled;
         while (this.keepLive(now, (pacing) => isServed && isIdle && pacing.hasRoom(now)))
             isIdle = this.sendKept();
     }
     sendKept() {
-        const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
+        const window = Math.min(this.window, this.isServed ? this.uplink.limit() : OPENING_WINDOW);
         while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
             if ((this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
                 return false;
             if (!payload)
                 return true;
-            if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW)
+            if (!this.isServed && this.sentBytes + cost([payload]) > OPENING_WINDOW)
                 return false;
             const frame = new Uint8Array(8 + payload.length);
             new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));

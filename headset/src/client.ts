@@ -348,40 +348,263 @@ class LiveInputs {
   }
 }
 
+/** What `Stations` tells its session. */
+interface Connection {
+  opened(): void;
+  message(data: string | ArrayBuffer): void;
+  /** The connection has been closed, for any reason. */
+  ended(): void;
+  /** After `ended`, if a station has been left. It had served no input since this time. */
+  left(unansweredSince: number): void;
+}
+
+/** Keeps one connection to one of a site's stations, and decides when to give it up. Nothing else dials or probes. */
+class Stations {
+  socket: WebSocket | undefined;
+  /** Only a connection that is served can be silent because of an output. */
+  stage: "opening" | "served" | "delivering" = "opening";
+  /** The station has said that it cannot reach the session. */
+  isRefused = false;
+  dialledAt = 0;
+  heardAt = 0;
+  /** Since when the station has had no answer from a host, if that is too long. */
+  private cutOffSince: number | undefined;
+  /** The place in `urls` of the present connection, or of the next. */
+  private place = 0;
+  /** A connection to the next station, which replaces `socket` if it opens while that is still in doubt. */
+  private spare: WebSocket | undefined;
+  private sparedAt = -Infinity;
+  private allowedOpening = REFUSE_MS;
+  private allowedSilence = REFUSE_MS;
+  /** When the link last seemed slow or silent. */
+  private silentAt = -Infinity;
+  /** When the link last carried anything, if a connection has since been given up for its silence. */
+  private linkSilentSince: number | undefined;
+  /** How long the last dial or probe that worked took. */
+  private dialMs: number | undefined;
+  /** When the link was last tested, and how many connections in a row have been given up because it worked. */
+  private probedAt = 0;
+  private redials = 0;
+  /** A probe has been answered, so no policy of the page's forbids them. */
+  private canProbe = false;
+  /** By station, how many connections have failed since it was last heard. */
+  private readonly failures: number[] = [];
+  private isClosed = false;
+
+  constructor(
+    private readonly urls: readonly string[],
+    private readonly connection: Connection,
+  ) {
+    if (urls.length === 0) throw new RangeError("a session needs at least one address");
+    // Otherwise a mistake in the second would show only when the first station fails.
+    for (const each of urls.slice(1)) {
+      if (!/^(ws|http)s?:$/.test(new URL(each).protocol)) throw new TypeError(`${each} is not a WebSocket's address`);
+    }
+  }
+
+  get unansweredSince(): number {
+    return this.cutOffSince ?? this.heardAt;
+  }
+
+  /** Drops any connection, and dials the same station. */
+  dial(): void {
+    this.hangUp();
+    if (!this.isClosed) this.adopt(new WebSocket(this.urls[this.place]!), performance.now());
+  }
+
+  /** Drops the connection, and goes on to the next station. */
+  leave(successor?: WebSocket): void {
+    // The pause keeps a client from dialling without rest while every station is down.
+    const [since, pause] = [this.unansweredSince, this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS];
+    this.hangUp();
+    [this.place, this.redials] = [this.nextPlace, 0];
+    if (successor) {
+      this.adopt(successor, this.sparedAt);
+      this.onOpen();
+    } else {
+      setTimeout(() => this.dialUnlessDown(), pause);
+    }
+    this.connection.left(since);
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.hangUp();
+  }
+
+  /** Only a client with live data is in such a hurry that it probes a silent link. */
+  watch(now: number, hasLiveData: boolean): void {
+    if (!this.socket) return;
+    if (now - this.heardAt >= REFUSE_MS) this.silentAt = now;
+    if (now - this.heardAt >= this.allowedMs) {
+      this.linkSilentSince ??= this.heardAt;
+      this.allowLongerSilence();
+      return this.leave();
+    }
+    if (this.urls.length > 1) this.tryTheNext(now);
+    if (hasLiveData) this.probeWhileHanging(now, this.socket);
+  }
+
+  /** Leaves out a time in which the program did not run. */
+  excuse(later: (time: number) => number): void {
+    this.heardAt = later(this.heardAt);
+    if (this.cutOffSince !== undefined) this.cutOffSince = later(this.cutOffSince);
+  }
+
+  onHeard(isWithinOutput: boolean): void {
+    const now = performance.now();
+    if (isWithinOutput && now - this.heardAt >= SLOW_PART_MS) {
+      [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
+    }
+    [this.heardAt, this.linkSilentSince, this.failures[this.place]] = [now, undefined, 0];
+    if (now - this.silentAt >= STEADY_MS) this.allowedOpening = this.allowedSilence = REFUSE_MS;
+  }
+
+  onAlive(unansweredMs: number): void {
+    this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
+    // This station works, so its next fault is a new one.
+    if (this.stage !== "opening" && !this.isInDoubt(performance.now())) this.sparedAt = -Infinity;
+  }
+
+  onMoved(): void {
+    this.isRefused = false;
+    if (this.stage !== "opening") return;
+    this.stage = "served";
+    // Only browsers delay dials.
+    if (this.canProbe || !("location" in globalThis)) return;
+    void this.probe().then((outcome) => (this.canProbe ||= outcome === "answered"));
+  }
+
+  private get nextPlace(): number {
+    return (this.place + 1) % this.urls.length;
+  }
+
+  private get allowedMs(): number {
+    return this.stage === "opening" ? this.allowedOpening : this.allowedSilence;
+  }
+
+  private isSilent(now: number): boolean {
+    return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
+  }
+
+  private isInDoubt(now: number): boolean {
+    return this.isSilent(now) || this.isRefused || this.cutOffSince !== undefined;
+  }
+
+  /** A connection is being left for its silence. If that hid its opening or its first output, the next needs more time. */
+  private allowLongerSilence(): void {
+    if (this.stage === "delivering") return;
+    if (this.stage === "opening") this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
+    else this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+    this.silentAt = performance.now();
+  }
+
+  private adopt(socket: WebSocket, dialledAt: number): void {
+    [this.socket, this.dialledAt, this.heardAt] = [socket, dialledAt, performance.now()];
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => this.onOpen();
+    socket.onmessage = ({ data }) => this.connection.message(data);
+    // Node.js 20 reports a refused connection with an error, and no close.
+    socket.onerror = socket.onclose = () => {
+      this.failures[this.place] = (this.failures[this.place] ?? 0) + 1;
+      this.leave();
+    };
+  }
+
+  private onOpen(): void {
+    this.dialMs = performance.now() - this.dialledAt;
+    this.connection.opened();
+  }
+
+  private hangUp(): void {
+    discard(this.socket);
+    this.dropSpare();
+    this.socket = this.cutOffSince = undefined;
+    [this.stage, this.isRefused] = ["opening", false];
+    this.connection.ended();
+  }
+
+  /** The present connection is kept until the next station answers, since that one may be the one that is down. */
+  private tryTheNext(now: number): void {
+    if (!this.isInDoubt(now)) return this.dropSpare();
+    if (now - this.sparedAt < TURN_MS) return;
+    this.dropSpare();
+    const spare = new WebSocket(this.urls[this.nextPlace]!);
+    [this.spare, this.sparedAt] = [spare, now];
+    spare.onerror = spare.onclose = () => this.dropSpare();
+    spare.onopen = () => {
+      if (!this.isInDoubt(performance.now())) return this.dropSpare();
+      if (this.isSilent(performance.now())) this.allowLongerSilence();
+      this.spare = undefined;
+      this.leave(spare);
+    };
+  }
+
+  private dropSpare(): void {
+    discard(this.spare);
+    this.spare = undefined;
+  }
+
+  /** Firefox delays a dial by half as long again for each that has failed, up to a minute. It does not delay probes. */
+  private dialUnlessDown(): void {
+    const seemsDown = (this.failures[this.place] ?? 0) >= MOST_FAILURES && performance.now() - this.dialledAt < LONGEST_PROBING_MS;
+    if (!seemsDown || !this.canProbe || this.isClosed) return this.dial();
+    void this.probe().then((outcome) => {
+      if (outcome !== "failed") return this.dial();
+      this.place = this.nextPlace;
+      setTimeout(() => this.dialUnlessDown(), RECONNECT_MS);
+    });
+  }
+
+  /**
+   * A connection that was dialled during an outage can hang for seconds after it. Browsers open one WebSocket at a time,
+   * and slow down if many fail. So plain requests find out when the link is back, and only then is it dialled again.
+   */
+  private probeWhileHanging(now: number, socket: WebSocket): void {
+    const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
+    if (!isHanging() || this.linkSilentSince === undefined || this.dialMs === undefined) return;
+    // The first redial may be given a dead connection from a pool. After that, an upgrade gets twice as long each time.
+    const hangsAfter = this.dialledAt + Math.max(HANG_MS, 2 * this.dialMs) * 2 ** Math.max(0, this.redials - 1);
+    if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs())) return;
+    this.probedAt = now;
+    const onAnswer = () => {
+      if (!isHanging()) return;
+      [this.redials, this.linkSilentSince, this.dialMs] = [this.redials + 1, performance.now(), performance.now() - now];
+      this.dial();
+    };
+    void this.probe().then((outcome) => outcome === "answered" && onAnswer());
+  }
+
+  private probePauseMs(): number {
+    const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
+    const grown = PROBE_MS * 2 ** Math.max(0, silentMs / PROBE_DOUBLING_MS - 1);
+    return Math.min(Math.max(grown, 2 * (this.dialMs ?? 0)), LONGEST_PROBE_MS);
+  }
+
+  /** Tests the present station with a plain request. It lasts for two pauses, so no more than two are under way. */
+  private async probe(): Promise<"answered" | "failed" | "silent"> {
+    const signal = AbortSignal.timeout(Math.floor(2 * this.probePauseMs()));
+    try {
+      await fetch(this.urls[this.place]!.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+      return "answered";
+    } catch {
+      return signal.aborted ? "silent" : "failed";
+    }
+  }
+}
+
 export class Session {
   private live: LiveInputs | undefined;
   private readonly carriesOn: boolean;
   /** By track, the pieces so far of the transient output that is arriving. */
   private pieces: Uint8Array[][] = [];
-  /** When the link was last tested, and how many connections in a row have been given up because it worked. */
-  private probedAt = 0;
-  private redials = 0;
-  /** How long the last dial or probe that worked took. */
-  private dialMs: number | undefined;
-  /** When the link last carried anything, if a connection has since been given up for its silence. */
-  private linkSilentSince: number | undefined;
-  /** A probe has been answered, so no policy of the page's forbids them. */
-  private canProbe = false;
-  /** By station, how many connections have failed since it was last heard. */
-  private readonly failures: number[] = [];
+  private readonly stations: Stations;
   private readonly position: Position;
   /** Where the session has told a client that joins afresh to carry on from. It counts once the client is served. */
   private standing: (Standing & { digest: string }) | undefined;
   private keptBytes: number;
   private term = 0;
   private closed = false;
-  private socket: WebSocket | undefined;
-  private readonly urls: readonly string[];
-  /** The place in `urls` of the present connection, or of the next. */
-  private station = 0;
-  /** A connection to the next station, which replaces `socket` if it opens while that is still in doubt. */
-  private spare: WebSocket | undefined;
-  private sparedAt = -Infinity;
-  /** Since when the station has had no answer from a host, if that is too long. */
-  private cutOffSince: number | undefined;
-  /** The station has said that it cannot reach the session. */
-  private isStationRefused = false;
-  private connectedAt = 0;
   private uplink = new Uplink(0);
   private stuckOutputBytes = 0;
   /** What has come of the next output. */
@@ -390,13 +613,6 @@ export class Session {
   private sent = 0;
   private sentBytes = 0;
   private window = 0;
-  private heardAt = 0;
-  /** Only a connection that is served can be silent because of an output. */
-  private stage: "opening" | "served" | "delivering" = "opening";
-  private allowedSilence = REFUSE_MS;
-  private allowedOpening = REFUSE_MS;
-  /** When a silence of `REFUSE_MS` or more was last seen, or the allowed silence last grew. */
-  private silentAt = -Infinity;
   private remindedAt = 0;
   /** The wait for service began with a silence of the present connection, so its next message can end it. */
   private awaitsMessage = false;
@@ -426,12 +642,12 @@ export class Session {
   ) {
     options.tracks?.forEach(checkedTrack);
     this.carriesOn = Boolean(position ?? options.afresh);
-    this.urls = [url].flat();
-    if (this.urls.length === 0) throw new RangeError("a session needs at least one address");
-    // Otherwise a mistake in the second would show only when the first station fails.
-    for (const each of this.urls.slice(1)) {
-      if (!/^(ws|http)s?:$/.test(new URL(each).protocol)) throw new TypeError(`${each} is not a WebSocket's address`);
-    }
+    this.stations = new Stations([url].flat(), {
+      opened: () => this.open(),
+      message: (data) => this.onMessage(data),
+      ended: () => this.onEnded(),
+      left: (since) => this.onLeft(since),
+    });
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
     this.position.unacknowledged = checkedInputs(this.position);
     this.takeToken(token);
@@ -443,7 +659,7 @@ export class Session {
     // The time in which no client ran says nothing of the hosts. After this long, nor does the wait before it.
     if (unserved < 2 * REFUSE_MS) this.beginWait(performance.now() - (position?.unservedMs ?? 0));
     this.watchdog = setInterval(() => this.watch(), WATCH_MS);
-    this.connect();
+    this.stations.dial();
   }
 
   /** Returns the input's number, or `undefined` if too much awaits acknowledgement to take it now, or if a client that joins afresh has yet to be served. */
@@ -485,9 +701,9 @@ export class Session {
 
   close(): Position {
     this.closed = true;
+    this.stations.close();
     this.excuseAbsence(performance.now());
     clearInterval(this.watchdog);
-    this.hangUp();
     // What has begun is finished by whoever takes the position over, and the rest is dropped.
     while (this.keepLive(Infinity, () => true));
     const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
@@ -503,6 +719,15 @@ export class Session {
     const owner = (this.position.holder ??= holder);
     if (holder !== undefined && holder !== owner) throw new TypeError(`the token is for ${holder}, and the position for ${owner}`);
     this.token = token;
+  }
+
+  private get socket(): WebSocket | undefined {
+    return this.stations.socket;
+  }
+
+  /** Whether the present connection has had `moved`. */
+  private get isServed(): boolean {
+    return this.stations.stage !== "opening";
   }
 
   /** A position with inputs in it is a record, even if it has never been served. */
@@ -527,50 +752,12 @@ export class Session {
     const now = performance.now();
     this.excuseAbsence(now);
     this.pump();
-    if (this.socket && now - this.heardAt >= REFUSE_MS) this.onSilence(now);
-    if (this.socket && this.urls.length > 1) this.watchStation(now);
-    if (this.socket && (this.live || this.options.tracks?.length)) this.probeWhileHanging(now, this.socket);
+    this.stations.watch(now, Boolean(this.live ?? this.options.tracks?.length));
+    if (this.isServed && now - this.stations.heardAt >= REFUSE_MS) this.onSilence(now);
     if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
       [this.isRefused, this.awaited] = [true, 0];
       const message = "the terminal was lost, and the session has not served this client since";
       this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
-    }
-  }
-
-  /**
-   * A connection that was dialled during an outage can hang for seconds after it. Browsers open one WebSocket at a time,
-   * and slow down if many fail. So plain requests find out when the link is back, and only then is it dialled again.
-   */
-  private probeWhileHanging(now: number, socket: WebSocket): void {
-    const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
-    if (!isHanging() || this.linkSilentSince === undefined || this.dialMs === undefined) return;
-    // The first redial may be given a dead connection from a pool. After that, an upgrade gets twice as long each time.
-    const hangsAfter = this.connectedAt + Math.max(HANG_MS, 2 * this.dialMs) * 2 ** Math.max(0, this.redials - 1);
-    if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs())) return;
-    this.probedAt = now;
-    const onAnswer = () => {
-      if (!isHanging()) return;
-      [this.redials, this.linkSilentSince, this.dialMs] = [this.redials + 1, performance.now(), performance.now() - now];
-      this.hangUp();
-      this.connect();
-    };
-    void this.probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
-  }
-
-  private probePauseMs(): number {
-    const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
-    const grown = PROBE_MS * 2 ** Math.max(0, silentMs / PROBE_DOUBLING_MS - 1);
-    return Math.min(Math.max(grown, 2 * (this.dialMs ?? 0)), LONGEST_PROBE_MS);
-  }
-
-  /** Tests a station with a plain request. It lasts for two pauses, so no more than two are under way. */
-  private async probe(url: string): Promise<"answered" | "failed" | "silent"> {
-    const signal = AbortSignal.timeout(Math.floor(2 * this.probePauseMs()));
-    try {
-      await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
-      return "answered";
-    } catch {
-      return signal.aborted ? "silent" : "failed";
     }
   }
 
@@ -581,69 +768,16 @@ export class Session {
     if (absence < ABSENT_MS || !this.mayExcuse) return;
     this.mayExcuse = false;
     const later = (time: number) => Math.min(time + absence, now);
-    [this.heardAt, this.waitingSince] = [later(this.heardAt), later(this.waitingSince)];
-    if (this.cutOffSince !== undefined) this.cutOffSince = later(this.cutOffSince);
+    this.stations.excuse(later);
+    this.waitingSince = later(this.waitingSince);
     if (this.unservedSince !== undefined) this.unservedSince = later(this.unservedSince);
     // Node.js does not always report that hang-up.
-    if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0) {
-      this.hangUp();
-      this.connect();
-    }
-  }
-
-  private get allowedMs(): number {
-    return this.stage === "opening" ? this.allowedOpening : this.allowedSilence;
-  }
-
-  private isStationSilent(now: number): boolean {
-    return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
-  }
-
-  private doubtsStation(now: number): boolean {
-    return this.isStationSilent(now) || this.isStationRefused || this.cutOffSince !== undefined;
-  }
-
-  /** The present connection is kept until the next station answers, since that one may be the one that is down. */
-  private watchStation(now: number): void {
-    if (!this.doubtsStation(now)) return this.dropSpare();
-    if (now - this.sparedAt < TURN_MS) return;
-    this.dropSpare();
-    const next = (this.station + 1) % this.urls.length;
-    const spare = new WebSocket(this.urls[next]!);
-    [this.spare, this.sparedAt] = [spare, now];
-    spare.onerror = spare.onclose = () => this.dropSpare();
-    spare.onopen = () => {
-      if (!this.doubtsStation(performance.now())) return this.dropSpare();
-      if (this.isStationSilent(performance.now())) this.allowLongerSilence();
-      this.spare = undefined;
-      this.leaveStation();
-      this.adopt(spare, now);
-      this.open();
-      this.handlers.disconnected?.();
-    };
-  }
-
-  private dropSpare(): void {
-    discard(this.spare);
-    this.spare = undefined;
-  }
-
-  private onAlive(unansweredMs: number): void {
-    this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
-    // This station works, so its next fault is a new one.
-    if (this.stage !== "opening" && !this.doubtsStation(performance.now())) this.sparedAt = -Infinity;
+    if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0) this.stations.dial();
   }
 
   private onSilence(now: number): void {
-    this.silentAt = now;
-    if (now - this.heardAt >= this.allowedMs) {
-      this.linkSilentSince ??= this.heardAt;
-      this.allowLongerSilence();
-      return this.reconnect();
-    }
-    if (this.stage === "opening") return;
     if (!this.isRefused && this.unservedSince === undefined) {
-      this.beginWaitAtSilence();
+      this.beginWaitAtSilence(this.stations.unansweredSince);
       this.awaitsMessage = true;
     }
     // The terminal's pings wait behind the output too, and it hangs up on a client that says nothing.
@@ -657,31 +791,21 @@ export class Session {
     this.control({ type: "confirm", through: this.position.outputs });
   }
 
-  /** A connection is being left for its silence. If that hid its opening or its first output, the next needs more time. */
-  private allowLongerSilence(): void {
-    if (this.stage === "delivering") return;
-    if (this.stage === "opening") this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
-    else this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
-    this.silentAt = performance.now();
-  }
-
-  private onHeard(): void {
-    const now = performance.now();
-    if (this.parts.length > 0 && now - this.heardAt >= SLOW_PART_MS) {
-      [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
-    }
-    [this.heardAt, this.linkSilentSince, this.mayExcuse] = [now, undefined, true];
-    this.failures[this.station] = 0;
-    if (this.heardAt - this.silentAt >= STEADY_MS) this.allowedOpening = this.allowedSilence = REFUSE_MS;
+  private onMessage(data: string | ArrayBuffer): void {
+    this.stations.onHeard(this.parts.length > 0);
+    this.mayExcuse = true;
     if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
       this.unservedSince = undefined;
       if (this.isRefused) this.onService();
     }
     this.awaitsMessage = false;
+    if (this.closed) return;
+    if (typeof data === "string") this.onControl(JSON.parse(data));
+    else this.onOutput(data);
   }
 
-  private beginWaitAtSilence(): void {
-    this.beginWait(Math.min(this.cutOffSince ?? this.heardAt, this.pending > 0 ? this.waitingSince : Infinity));
+  private beginWaitAtSilence(since: number): void {
+    this.beginWait(Math.min(since, this.pending > 0 ? this.waitingSince : Infinity));
   }
 
   private beginWait(since: number): void {
@@ -694,74 +818,23 @@ export class Session {
     this.handlers.serving?.();
   }
 
-  private connect(): void {
-    if (!this.closed) this.adopt(new WebSocket(this.urls[this.station]!), performance.now());
-  }
-
-  /** Firefox delays a dial by half as long again for each that has failed, up to a minute. It does not delay probes. */
-  private connectUnlessDown(): void {
-    const seemsDown = (this.failures[this.station] ?? 0) >= MOST_FAILURES && performance.now() - this.connectedAt < LONGEST_PROBING_MS;
-    if (!seemsDown || !this.canProbe || this.closed) return this.connect();
-    void this.probe(this.urls[this.station]!).then((outcome) => {
-      if (outcome !== "failed") return this.connect();
-      this.station = (this.station + 1) % this.urls.length;
-      setTimeout(() => this.connectUnlessDown(), RECONNECT_MS);
-    });
-  }
-
-  private onFirstMoved(): void {
-    this.stage = "served";
-    // Only browsers delay dials.
-    if (this.canProbe || !("location" in globalThis)) return;
-    void this.probe(this.urls[this.station]!).then((outcome) => (this.canProbe ||= outcome === "answered"));
-  }
-
   private open(): void {
     const { served, acknowledged, outputs, digest, seal } = this.position;
     const resume = served ? { acknowledged, outputs, digest, seal } : null;
-    [this.mayExcuse, this.dialMs] = [true, performance.now() - this.connectedAt];
+    this.mayExcuse = true;
     const [afresh, { tracks }] = [this.isAfresh, this.options];
     // Nothing of a message is seen until it is whole, so a large one on a slow link would pass for a silent terminal.
     this.control({ type: "open", token: this.token, resume, afresh, tracks, output_parts: true, confirms: true });
   }
 
-  private adopt(socket: WebSocket, dialledAt: number): void {
-    [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => this.open();
-    socket.onmessage = ({ data }) => {
-      this.onHeard();
-      if (this.socket !== socket) return;
-      if (typeof data === "string") this.onControl(JSON.parse(data));
-      else this.onOutput(data);
-    };
-    // Node.js 20 reports a refused connection with an error, and no close.
-    socket.onerror = socket.onclose = () => {
-      this.failures[this.station] = (this.failures[this.station] ?? 0) + 1;
-      this.reconnect();
-    };
-  }
-
-  private hangUp(): void {
-    discard(this.socket);
-    this.dropSpare();
-    this.socket = this.cutOffSince = this.standing = undefined;
-    [this.parts, this.pieces] = [[], []];
+  private onEnded(): void {
+    [this.standing, this.parts, this.pieces] = [undefined, [], []];
     this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
-    [this.stage, this.awaitsMessage, this.awaitsReopened, this.isStationRefused] = ["opening", false, false, false];
+    this.awaitsMessage = this.awaitsReopened = false;
   }
 
-  private leaveStation(): void {
-    if (this.unservedSince === undefined) this.beginWaitAtSilence();
-    this.hangUp();
-    [this.station, this.redials] = [(this.station + 1) % this.urls.length, 0];
-  }
-
-  private reconnect(): void {
-    // The pause keeps a client from dialling without rest while every station is down.
-    const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
-    this.leaveStation();
-    setTimeout(() => this.connectUnlessDown(), pause);
+  private onLeft(unansweredSince: number): void {
+    if (this.unservedSince === undefined) this.beginWaitAtSilence(unansweredSince);
     this.handlers.disconnected?.();
   }
 
@@ -769,7 +842,7 @@ export class Session {
     switch (message.type) {
       case "opened":
         this.window = message.window;
-        this.uplink = new Uplink(performance.now() - this.connectedAt);
+        this.uplink = new Uplink(performance.now() - this.stations.dialledAt);
         // The last confirmation may have been lost with its connection.
         this.confirm();
         this.pump();
@@ -785,8 +858,7 @@ export class Session {
         [this.position.served, this.position.seal] = [true, message.seal];
         this.takeStanding();
         if (this.closed) return;
-        this.isStationRefused = false;
-        if (this.stage === "opening") this.onFirstMoved();
+        this.stations.onMoved();
         this.pump();
         if (message.term > this.term) {
           this.term = message.term;
@@ -803,19 +875,19 @@ export class Session {
       case "settled":
         return this.onSettled(message.first, message.last);
       case "alive":
-        return this.onAlive(message.unanswered_ms ?? 0);
+        return this.stations.onAlive(message.unanswered_ms ?? 0);
       case "congested":
         return this.setCongested(message.congested);
       case "refused":
         if (!message.can_reopen) this.close();
         [this.isRefused, this.awaitsReopened, this.unservedSince] = [true, true, undefined];
-        this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
+        this.stations.isRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
         return this.handlers.refused?.(message);
       case "reopened":
-        this.isStationRefused = this.awaitsReopened = false;
+        this.stations.isRefused = this.awaitsReopened = false;
         return this.onService();
       case "error":
-        if (message.code === "unavailable") return this.reconnect();
+        if (message.code === "unavailable") return this.stations.leave();
         this.close();
         return this.handlers.failed?.(message.code, message.message);
     }
@@ -874,7 +946,7 @@ export class Session {
       return this.remind(performance.now(), PART_CONFIRM_MS);
     }
     const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
-    this.stage = "delivering";
+    this.stations.stage = "delivering";
     this.position.outputs = Number(head.getBigUint64(0));
     this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
     if (!this.confirming) {
@@ -888,7 +960,7 @@ export class Session {
     // The link has become much slower than it was when the inputs were sent. Only a new connection can overtake them.
     const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
     this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + 16 + payload.length : 0;
-    if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES) this.reconnect();
+    if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES) this.stations.leave();
   }
 
   private onPiece(head: DataView, piece: Uint8Array): void {
@@ -911,7 +983,7 @@ export class Session {
     if (!this.live) return;
     const now = performance.now();
     const isStalled = this.pending > 0 && now - this.waitingSince > STALLED_MS;
-    const isServed = this.stage !== "opening" && !this.isRefused && !this.isCongested && !isStalled;
+    const isServed = this.isServed && !this.isRefused && !this.isCongested && !isStalled;
     while (this.keepLive(now, (pacing) => isServed && isIdle && pacing.hasRoom(now))) isIdle = this.sendKept();
   }
 
@@ -920,12 +992,12 @@ export class Session {
    * Before its first `moved` a client sends nothing, so that opening afresh again is always truthful.
    */
   private sendKept(): boolean {
-    const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
+    const window = Math.min(this.window, this.isServed ? this.uplink.limit() : OPENING_WINDOW);
     while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
       const payload = this.position.unacknowledged[this.sent];
       if ((this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES) return false;
       if (!payload) return true;
-      if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW) return false;
+      if (!this.isServed && this.sentBytes + cost([payload]) > OPENING_WINDOW) return false;
       const frame = new Uint8Array(8 + payload.length);
       new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
       frame.set(payload, 8);
