@@ -1,9 +1,10 @@
-Open. **T2731: a station does not start with some sound certificates and keys, and names no cure.** OpenSSL takes them all.
+Fixed. **T2731: a station did not start with some sound certificates and keys, and named no cure.**
 
-- **Trigger.** A P-256 key without its public half, as Java's keytool writes it, or a critical `certificatePolicies`. P-521, explicit parameters, a compressed point, an exponent of 3 and X.509 version 1 were each refused once too.
-- **Cause.** `read` in `crates/http/src/tls.rs` passes on the limits of ring and webpki, and their messages.
-- **Suggested fix.** Say which kinds are taken, and how to convert a key. Serve a certificate that webpki cannot parse, with a warning.
+Found by a model, on real processes at `58693543`. It took a P-256 key without its public half, as Java's keytool writes it, or a critical `certificatePolicies`.
 
-Found by a model, on real processes at `58693543`.
+- **Cause.** ring takes such a key only with its public half. And rustls compared the key with the certificate by way of webpki, which judges a certificate as a caller would.
+- **Fix.** The public half is taken from the certificate, and ring checks that it fits. Of a certificate only the names, dates and key are read, with `yasna`, which was already built for `rcgen`.
+- **Left alone.** ring cannot sign with P-521, an exponent of 3, or for a certificate with a compressed point or explicit parameters. The error now lists the kinds that work, with a command that makes one.
+- **Cost.** None.
 
     audit/cases/run T2731

@@ -108,7 +108,13 @@ impl Service {
 
     /// The authorities that are trusted in place of the machine's own. Empty if none are named, or one is malformed.
     pub fn certificates(&self) -> Vec<CertificateDer<'static>> {
-        let text = self.0.certificates.as_deref().unwrap_or_default();
+        // Joining files can put two markers on one line, and the parser would pass over the second.
+        let text = self
+            .0
+            .certificates
+            .as_deref()
+            .unwrap_or_default()
+            .replace("----------BEGIN", "-----\n-----BEGIN");
         CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>().unwrap_or_default()
     }
 }
@@ -223,6 +229,13 @@ mod tests {
 
     fn parse(url: &str, more: &str) -> Result<Service, toml::de::Error> {
         toml::from_str(&format!("url = '{url}'\napps = ['a', '{}']\n{more}", "0".repeat(64)))
+    }
+
+    #[test]
+    fn authorities_that_were_joined_without_a_newline_are_all_trusted() {
+        let joined = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----".repeat(2);
+        let service = parse("https://h", &format!("certificates = '''{joined}'''")).unwrap();
+        assert_eq!(service.certificates().len(), 2);
     }
 
     #[test]
