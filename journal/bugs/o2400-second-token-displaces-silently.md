@@ -1,9 +1,10 @@
-Open. **O2400: a headset that is displaced by another token of its client, at the same station, is told `unreachable` and never `displaced`.** Nothing is lost, and the newer headset is served.
+Fixed. **O2400: a headset that was displaced by another token of its client, at the same station, was told `unreachable` and never `displaced`.** It was still waiting after 60 s. Nothing was lost.
 
-- **Trigger.** Two headsets hold different tokens for one client and use one station, and the second joins afresh. With one token, or at two stations, the first is told.
-- **Harm.** The first keeps its connection and its inputs, and waits for a service that does not come. It was still waiting after 60 s.
-- **Cause,** from reading and not traced. The terminal's registry is keyed by the whole token, so it sees no rival. A host knows a client on a station's connection by its grant, and answers only the newer of the two.
+Found by a model, whose first form of a check in the suite for clients used two tokens.
 
-Found by the suite for clients, whose first form of that check used two tokens. It also fails at `4575be64`, before the HTTP API and TLS.
+- **Cause.** The terminal's registry was keyed by the whole token, so it saw no rival. A host knows a station's client by its grant, and answers only the connection that spoke last.
+- **Fix.** Once the session serves a connection, the terminal ends every older one of that client. That also frees the connection that a headset left behind before it renewed its token.
+- **Rejected.** Keying all of the registry by the client is shorter. But a connection that only waits ends another that waits, so an expired token could then keep its client from ever being served.
+- **Cost.** None.
 
     audit/cases/run O2400

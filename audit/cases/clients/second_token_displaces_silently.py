@@ -3,7 +3,7 @@
 Trigger: the two hold different tokens for one client, and use the same station.
 """
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, wait
+from harness import Cluster, apps, case, demand, need, wait
 from harness.outcomes import SET_UP_S
 
 
@@ -20,7 +20,6 @@ def join_afresh(older_at: str, newer_at: str) -> None:
 
 
 @case("O2400")
-@expected_to_fail("was not told")
 def at_one_station() -> None:
     join_afresh("farm/1", "farm/1")
 

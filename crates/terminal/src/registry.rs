@@ -1,65 +1,92 @@
-//! The connections of each token: at most one that the session serves, and a newer one that waits to be served.
+//! The connections of each client: at most one that the session serves, and for each of its tokens a newer one that waits.
 //!
-//! Only the session can say whether a new connection fits, so the one that is served stays until then.
+//! Only the session can say whether a new connection fits, so the one that is served stays until then. It must be told
+//! here, since a host answers a station's client only on the connection that spoke last.
 
-use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use statite_client::Credential;
+use statite_net::Identity;
 
 use crate::messages::{Code, Fault};
 
 const MAX_HEADSETS: usize = 256;
 
-/// Keyed by the whole token, secret included, so that a forgery disturbs nobody.
 #[derive(Default)]
-pub(crate) struct Registry(Mutex<HashMap<String, Weak<Mutex<Connections>>>>);
+pub(crate) struct Registry(Mutex<Connections>);
 
 #[derive(Default)]
 struct Connections {
-    served: Option<u64>,
-    waiting: Option<u64>,
     last_number: u64,
+    /// By the whole token, secret included, so that one which is forged or has expired disturbs nobody.
+    opened: Newest<String>,
+    served: Newest<Identity>,
 }
 
+/// The number of each key's newest connection, for as long as a [`Registration`] holds it.
+struct Newest<K>(Vec<(K, Weak<AtomicU64>)>);
+
 pub(crate) struct Registration {
-    connections: Arc<Mutex<Connections>>,
     number: u64,
+    newest_opened: Arc<AtomicU64>,
+    newest_served: Arc<AtomicU64>,
     was_served: bool,
 }
 
 impl Registry {
     /// Returns nothing if the terminal is full.
     pub fn take(&self, token: &Credential) -> Option<Registration> {
-        let (token, mut tokens) = (token.to_string(), self.0.lock());
-        tokens.retain(|_, connections| connections.strong_count() > 0);
-        if tokens.len() >= MAX_HEADSETS && !tokens.contains_key(&token) {
-            return None;
+        let mut all = self.0.lock();
+        let (newest_opened, newest_served) =
+            (all.opened.of(token.to_string())?, all.served.of(token.identity())?);
+        all.last_number += 1;
+        newest_opened.store(all.last_number, Relaxed);
+        Some(Registration { number: all.last_number, newest_opened, newest_served, was_served: false })
+    }
+}
+
+impl<K> Default for Newest<K> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<K: PartialEq> Newest<K> {
+    /// Returns nothing if there is no room for another key.
+    fn of(&mut self, key: K) -> Option<Arc<AtomicU64>> {
+        self.0.retain(|(_, number)| number.strong_count() > 0);
+        let known = self.0.iter().find(|(it, _)| *it == key).and_then(|(_, number)| number.upgrade());
+        if known.is_some() || self.0.len() >= MAX_HEADSETS {
+            return known;
         }
-        let connections = tokens.get(&token).and_then(Weak::upgrade).unwrap_or_default();
-        tokens.insert(token, Arc::downgrade(&connections));
-        let mut held = connections.lock();
-        held.last_number += 1;
-        held.waiting = Some(held.last_number);
-        Some(Registration { connections: connections.clone(), number: held.last_number, was_served: false })
+        let number = Arc::default();
+        self.0.push((key, Arc::downgrade(&number)));
+        Some(number)
     }
 }
 
 impl Registration {
     pub fn mark_served(&mut self) {
-        let mut connections = self.connections.lock();
-        if connections.waiting == Some(self.number) {
-            (connections.served, self.was_served) = (connections.waiting.take(), true);
+        if self.check().is_ok() {
+            self.newest_served.fetch_max(self.number, Relaxed);
+            self.was_served = true;
         }
     }
 
     /// Fails once another connection has taken this one's place.
     pub fn check(&self) -> Result<(), Fault> {
-        match &*self.connections.lock() {
-            it if [it.served, it.waiting].contains(&Some(self.number)) => Ok(()),
-            _ if self.was_served => Err(Code::Displaced.because("a newer connection holds this token")),
-            _ => Err(Code::Unavailable.because("another connection is opening with this token")),
+        let is_newer = |newest: &AtomicU64| newest.load(Relaxed) > self.number;
+        match (self.was_served, is_newer(&self.newest_served)) {
+            (true, true) => {
+                Err(Code::Displaced.because("the session serves a newer connection of this client"))
+            }
+            (false, is_overtaken) if is_overtaken || is_newer(&self.newest_opened) => {
+                Err(Code::Unavailable.because("a newer connection has opened for this client"))
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -87,6 +114,19 @@ mod tests {
         assert_eq!(ending(&taken[0]), Some(Code::Displaced));
         taken.pop();
         assert!(registry.take(&tokens[MAX_HEADSETS]).is_some());
+    }
+
+    #[test]
+    fn another_token_of_the_client_ends_connections_only_once_it_is_served() {
+        let (key, registry) = (ClusterKey::generate(), Registry::default());
+        let [mut served, waiting, mut newest] = [(); 3].map(|()| registry.take(&key.operator()).unwrap());
+        served.mark_served();
+        assert_eq!([&served, &waiting, &newest].map(ending), [None; 3]);
+        newest.mark_served();
+        assert_eq!(
+            [&served, &waiting, &newest].map(ending),
+            [Some(Code::Displaced), Some(Code::Unavailable), None]
+        );
     }
 
     #[test]
