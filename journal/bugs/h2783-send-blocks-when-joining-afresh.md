@@ -1,9 +1,10 @@
-Open. **H2783: the Rust client's first `send` never returns, and hides the refusal, if the client joins afresh and is not served.** With `Start::Fresh` it is refused after 1.8 s. A program with one thread cannot see the refusal or renew its token.
+Fixed. **H2783: the Rust client's first `send` never returned, and hid the refusal, if the client joined afresh and was not served.** A program with one thread could not see the refusal, or renew its token.
 
-- **Trigger.** `Start::Afresh`, with an expired token or during an outage.
-- **Cause.** `offer` in `crates/protocol/src/client/mod.rs` answers `Full` while `is_afresh`. `send` in `crates/client/src/session.rs` waits on `Full`, and stops only for a refusal that cannot reopen.
-- **Suggested fix.** While the client has no position, have `send` return any refusal that is in force, as `wait_until_saved` does.
+Found by a model, on real processes at `58693543`. It took an expired token or an outage.
 
-Found by a model, on real processes at `58693543`.
+- **Cause.** Such a client can number no input until it has its position, so `offer` answers `Full`. `send` waited on that, and stopped only for a refusal that cannot reopen.
+- **Fix.** Until it has a position, `send` returns any refusal that is in force.
+- **Cost.** A program that relied on the wait must now send again after `Reopened`.
+- **Left alone.** `send` still blocks through an outage once its buffer is full. That is the documented back-pressure, and the program has had many turns in which to see the refusal.
 
     audit/cases/run H2783

@@ -66,11 +66,17 @@ impl Session {
     }
 
     /// Numbers an input and keeps it until it is acknowledged. Blocks while too many are kept.
+    ///
+    /// A client that joins afresh can number nothing until it is served, so this blocks until then, or until it is refused.
+    /// The input is then not kept. If that refusal can reopen, send it again after [`ClientEvent::Reopened`].
     pub fn send(&self, payload: impl Into<Bytes>) -> Result<Seq, OfferError> {
         let (payload, mut state) = (payload.into(), self.shared.state.lock());
         loop {
             match state.client.offer(payload.clone()) {
-                Err(OfferError::Full) => self.shared.changed.wait(&mut state),
+                Err(OfferError::Full) => match state.client.refusal().filter(|_| state.client.is_afresh()) {
+                    Some(refusal) => return Err(OfferError::Refused(refusal.clone())),
+                    None => self.shared.changed.wait(&mut state),
+                },
                 offered => {
                     let must_wake = state.wakes_soon_for.is_none_or(|it| state.client.deadline() < it);
                     drop(state);
