@@ -29,11 +29,10 @@ class Headset {
     expertSeenAt = -Infinity;
     frameAt = Infinity;
     constructor(token) {
-        const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
         const [kept, afresh] = [takePosition(token), sessionStorage.getItem(AFRESH_KEY) === token];
         sessionStorage.removeItem(AFRESH_KEY);
         const position = afresh ? undefined : kept;
-        this.session = new Session(url, token, this.handlers(), position, { afresh });
+        this.session = new Session(stations(), token, this.handlers(), position, { afresh });
         [this.counts.saved, this.counts.outputs] = [position?.acknowledged ?? 0, position?.outputs ?? 0];
         this.lastInput = this.counts.saved + this.session.pending;
         this.knowsApp = this.lastInput > 0;
@@ -213,6 +212,10 @@ class Headset {
     paint(message, transfer = []) {
         this.painter.postMessage(message, transfer);
     }
+}
+function stations() {
+    const others = document.querySelector("meta[name=other-stations]")?.content.match(/\S+/g) ?? [];
+    return [...new Set([location.origin, ...others])].map((origin) => `${origin.replace(/^http/, "ws")}/v1/session`);
 }
 function keepPosition(token, session) {
     const [wasTurnedAway, position] = [session.isClosed, session.close()];

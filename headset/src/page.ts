@@ -48,11 +48,10 @@ class Headset {
   private frameAt = Infinity;
 
   constructor(token: string) {
-    const url = `${location.protocol === "https:" ? "wss" : "ws"}://${location.host}/v1/session`;
     const [kept, afresh] = [takePosition(token), sessionStorage.getItem(AFRESH_KEY) === token];
     sessionStorage.removeItem(AFRESH_KEY);
     const position = afresh ? undefined : kept;
-    this.session = new Session(url, token, this.handlers(), position, { afresh });
+    this.session = new Session(stations(), token, this.handlers(), position, { afresh });
     [this.counts.saved, this.counts.outputs] = [position?.acknowledged ?? 0, position?.outputs ?? 0];
     this.lastInput = this.counts.saved + this.session.pending;
     this.knowsApp = this.lastInput > 0;
@@ -226,6 +225,12 @@ class Headset {
   private paint(message: ToPainter, transfer: Transferable[] = []): void {
     this.painter.postMessage(message, transfer);
   }
+}
+
+/** The addresses of the site's stations, beginning with the one that served this page. */
+function stations(): string[] {
+  const others = document.querySelector<HTMLMetaElement>("meta[name=other-stations]")?.content.match(/\S+/g) ?? [];
+  return [...new Set([location.origin, ...others])].map((origin) => `${origin.replace(/^http/, "ws")}/v1/session`);
 }
 
 /** A reload carries on as the same client, so it needs the numbers and inputs that the last page had. */

@@ -21,7 +21,7 @@ export class Cluster {
   address = `http://${this.ip}:7300/`;
   processes = new Map();
 
-  async start() {
+  async start({ stationsKnowEachOther = false } = {}) {
     this.directory = await mkdtemp(join(tmpdir(), "statite-headset-"));
     const port = (host, next = 0) => `${this.ip}:${7400 + 2 * host + next}`;
     await this.run("keys", "new", ".", "--hosts", HOSTS.map((host) => port(host)).join());
@@ -39,6 +39,7 @@ export class Cluster {
     for (const number of [1, 2]) {
       const name = `station-farm-${number}`;
       const words = ["station", `${name}.credential`, "--directory", name, "--listen", `${this.ip}:${7310 + number}`];
+      if (stationsKnowEachOther) words.push("--other-station", `http://${this.ip}:${7313 - number}`);
       const station = spawn(STATITE, words, { cwd: this.directory, stdio: ["ignore", "pipe", "ignore"] });
       this.processes.set(name, station);
       await once(station.stdout, "data");

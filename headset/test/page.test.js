@@ -100,6 +100,22 @@ test("a technician and an expert work through every interruption", { timeout: 18
   await shows(technician, "#saved", new RegExp(`^${observers[0].receipts.toLocaleString("en")}$`));
 });
 
+test("a page carries on at the other station when its own is killed", { timeout: 120_000 }, async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start({ stationsKnowEachOther: true });
+  const page = await (await launch(t)).newPage();
+  await page.addInitScript(observer, 0);
+  await page.addInitScript(() => addEventListener("securitypolicyviolation", (it) => window.seen.faults.push(it.blockedURI)));
+  await page.goto(`http://${cluster.ip}:7311/#token=${await cluster.token(0)}`);
+  await carriesOn(page, 100);
+  await cluster.kill("station-farm-1");
+  await shows(page, "#log li", "Terminal lost");
+  await page.locator("#status", { hasText: "Live" }).waitFor({ timeout: 8000 });
+  await carriesOn(page, 200);
+  assert.deepEqual(await page.evaluate(() => window.seen.faults), []);
+});
+
 test("a second tab that is refused leaves the first one's position alone", { timeout: 120_000 }, async (t) => {
   const cluster = new Cluster();
   t.after(() => cluster.stop());

@@ -89,8 +89,13 @@ impl<'a> LocalCluster<'a> {
             StationAccess::InLab(station) => {
                 let (listen, bind) =
                     ((Ipv4Addr::LOCALHOST, 0).into(), self.cluster.file.site_binds.get(&id.site));
-                let settings =
-                    Settings { listen, site: Some(id.site), bind: bind.copied(), origins: Vec::new() };
+                let settings = Settings {
+                    listen,
+                    site: Some(id.site),
+                    bind: bind.copied(),
+                    origins: Vec::new(),
+                    other_stations: Vec::new(),
+                };
                 let terminal = Terminal::bind(self.lab.cluster().0.clone(), settings).into_diagnostic()?;
                 let address = terminal.address();
                 thread::spawn(move || terminal.at_station(station).serve());

@@ -13,35 +13,16 @@ use tungstenite::handshake::server::create_response;
 use tungstenite::protocol::{Role, WebSocketConfig};
 
 use crate::metered::MeteredStream;
-use crate::{Shared, opening, origin};
+use crate::{Shared, opening, origin, page};
 
 const SOCKET_PATH: &str = "/v1/session";
-const HEADERS: &[(&str, &str)] =
-    &[("Content-Security-Policy", "default-src 'self'; img-src data:"), ("Cache-Control", "no-cache")];
 /// A headset that leaves this much unread is cut off. It loses nothing, since it has not confirmed it.
 const MAX_UNREAD: usize = 32 << 20;
 /// The buffer is filled with zeros before each read, so the default of 128 KiB would be most of the work.
 const READ_BYTES: usize = 16 << 10;
 
-macro_rules! page_files {
-    ($($name:literal),*) => {
-        [$(($name, include_str!(concat!("../../../headset/public/", $name)))),*]
-    };
-}
-
-const FILES: &[(&str, &str)] = &page_files![
-    "index.html",
-    "style.css",
-    "client.js",
-    "maintenance.js",
-    "page.js",
-    "painter.js",
-    "panel.js",
-    "scene.js",
-    "visor.js"
-];
-
 pub(crate) fn answer(request: Request, shared: &Arc<Shared>) -> io::Result<()> {
+    let other_stations = &shared.settings.other_stations;
     let response = match (request.method(), request.path()) {
         ("GET", SOCKET_PATH) => match accept_key(&request, shared) {
             Ok(key) => {
@@ -53,13 +34,14 @@ pub(crate) fn answer(request: Request, shared: &Arc<Shared>) -> io::Result<()> {
             Err(refusal) => *refusal,
         },
         ("HEAD", SOCKET_PATH) => upgrade_required(),
-        ("GET" | "HEAD", path) => match file(path) {
-            Some((kind, body)) => Response::new(StatusCode::OK, kind, body),
-            None => Response::text(StatusCode::NOT_FOUND, "The headset page is at /.\n"),
-        },
+        ("GET" | "HEAD", path) => page::file(path, other_stations)
+            .unwrap_or_else(|| Response::text(StatusCode::NOT_FOUND, "The headset page is at /.\n")),
         _ => Response::method_not_allowed("GET, HEAD"),
     };
-    request.respond(response.with_headers(HEADERS))
+    let policy = page::policy(other_stations);
+    request.respond(
+        response.with_headers(&[("Content-Security-Policy", &policy), ("Cache-Control", "no-cache")]),
+    )
 }
 
 /// The value of `Sec-WebSocket-Accept`, or the answer that refuses the handshake.
@@ -78,7 +60,8 @@ fn accept_key(request: &Request, shared: &Shared) -> Result<String, Box<Response
         return Err(bad_request("Sec-WebSocket-Key must be 16 bytes in base64.".into()).into());
     }
     let page = request.header("origin");
-    if !origin::is_allowed(page, request.header("host"), request.is_encrypted(), &shared.settings.origins) {
+    let listed = [&shared.settings.origins[..], &shared.settings.other_stations].concat();
+    if !origin::is_allowed(page, request.header("host"), request.is_encrypted(), &listed) {
         // A browser does not show a page why its WebSocket failed.
         tracing::info!(origin = page, "refused a page; if it is yours, name it with --allow-origin");
         let problem = "Pages of this origin may not connect. See `statite terminal --allow-origin`.\n";
@@ -105,15 +88,4 @@ fn serve_socket(Upgraded { stream, early, slot }: Upgraded, shared: &Arc<Shared>
     let stream = stream.try_map(|socket| Ok(MeteredStream::new(socket)))?;
     opening::admit(WebSocket::from_partially_read(stream, early, Role::Server, Some(config)), slot, shared);
     Ok(())
-}
-
-fn file(path: &str) -> Option<(&'static str, &'static str)> {
-    let wanted = if path == "/" { "index.html" } else { path.strip_prefix('/')? };
-    let (name, body) = FILES.iter().find(|(name, _)| *name == wanted)?;
-    let kind = match name.rsplit('.').next() {
-        Some("html") => "text/html",
-        Some("css") => "text/css",
-        _ => "text/javascript",
-    };
-    Some((kind, body))
 }

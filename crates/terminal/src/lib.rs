@@ -16,6 +16,7 @@ mod meter;
 mod metered;
 mod opening;
 mod origin;
+mod page;
 mod registry;
 mod socket;
 mod transients;
@@ -50,6 +51,8 @@ pub struct Settings {
     pub bind: Option<SocketAddr>,
     /// Whose pages may connect, beside the terminal's own when it is opened by its address.
     pub origins: Vec<Origin>,
+    /// The site's other stations. Their pages may connect too, and this one's page goes on there if this one fails.
+    pub other_stations: Vec<Origin>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -33,6 +33,25 @@ impl FromStr for Origin {
     }
 }
 
+impl Origin {
+    /// As `parse`, but only for the web's two schemes and a plain host, which can be written into a page and its headers.
+    pub fn of_station(text: &str) -> Result<Self, BadOrigin> {
+        let origin: Self = text.parse()?;
+        let host = origin.0.strip_prefix("http://").or_else(|| origin.0.strip_prefix("https://"));
+        let is_plain =
+            |host: &str| host.chars().all(|it| it.is_ascii_alphanumeric() || ".-_:[]".contains(it));
+        if host.is_some_and(is_plain) { Ok(origin) } else { Err(BadOrigin(text.into())) }
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.0.starts_with("https:")
+    }
+
+    pub(crate) fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
 /// Judges an upgrade by its `Origin` and `Host` headers. A client that sends no origin is not a browser.
 ///
 /// The terminal's own page is recognised only when it is served from an IP address or `localhost`. With a DNS
@@ -86,5 +105,8 @@ mod tests {
         for wrong in ["*", "null", "headsets.example", "https://*.example", "https://a.example/page"] {
             assert!(wrong.parse::<Origin>().is_err(), "{wrong}");
         }
+        let stations =
+            ["https://two.example:7443", "http://[::1]:7300", "wss://two.example", "https://two\";"];
+        assert_eq!(stations.map(|it| Origin::of_station(it).is_ok()), [true, true, false, false]);
     }
 }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::thread;
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, ensure};
 use signal_hook::consts::SIGHUP;
 use signal_hook::iterator::Signals;
 use statite_cluster::{Cluster, Configuration};
@@ -53,6 +53,11 @@ pub struct GroundArgs {
     /// Also let pages of this origin connect. The terminal's own page needs it if it is opened by a DNS name without TLS
     #[arg(long, value_name = "SCHEME://HOST[:PORT]")]
     allow_origin: Vec<Origin>,
+    // It lets the headset page outlive its station. It has no default, since only the operator knows the names by which
+    // headsets reach a station. Give it wherever the page is used. See journal/bugs/o2805-page-cannot-change-station.md.
+    /// Where browsers reach the site's other station. The headset page goes on there if this one fails. Give each the other's
+    #[arg(long, value_name = "SCHEME://HOST[:PORT]", value_parser = Origin::of_station)]
+    other_station: Vec<Origin>,
 }
 
 pub fn run(Args { site, ground }: Args) -> Result<ExitCode> {
@@ -77,6 +82,10 @@ pub fn catch_sighup() -> Result<Signals> {
 impl GroundArgs {
     /// Call this before anything is opened, so that a refusal changes nothing.
     pub fn check_listen(&self) -> Result<()> {
+        ensure!(
+            self.tls.scheme_suffix().is_empty() || self.other_station.iter().all(Origin::is_encrypted),
+            "--other-station must begin with https://, since a page that came over TLS can connect only over TLS"
+        );
         self.tls.check(self.listen)
     }
 
@@ -94,8 +103,8 @@ impl GroundArgs {
     }
 
     pub fn terminal(&self, cluster: Cluster, site: Option<SiteName>) -> Result<Terminal> {
-        let settings =
-            Settings { listen: self.listen, site, bind: self.bind(), origins: self.allow_origin.clone() };
+        let (origins, other_stations) = (self.allow_origin.clone(), self.other_station.clone());
+        let settings = Settings { listen: self.listen, site, bind: self.bind(), origins, other_stations };
         Terminal::bind(cluster, settings).into_diagnostic()
     }
 
