@@ -1,6 +1,7 @@
 """What any client of the terminal's protocol must do, against real hosts and stations. README.md says how to check yours."""
 
 import functools
+import itertools
 import os
 import random
 import signal
@@ -12,13 +13,15 @@ from harness import Cluster, apps, case, demand, machine, need, wait_for
 from harness.certificates import Authority
 from harness.drivers import DRIVERS, Command, Driver
 from harness.headset import RADIO_PORT, Radio
+from harness.slow_link import Air, SlowRadio
 
 
 class Site:
     """One session, and a radio link to each of its site's stations."""
 
-    def __init__(self, command: Command, has_tls: bool = False) -> None:
+    def __init__(self, command: Command, has_tls: bool = False, is_slow: bool = False) -> None:
         self.command, self.cluster, self.draw = command, Cluster(start=False), random.Random(1)
+        self.is_slow = is_slow
         self.scheme, stations = "wss" if has_tls else "ws", self.cluster.stations
         if has_tls:
             self.authority = Authority(self.cluster.ground_ip)
@@ -26,9 +29,16 @@ class Site:
         self.cluster.start(*self.cluster.hosts)
         self.session = self.cluster.create("job", apps.from_text((machine.FILES / "mirror.wat").read_text()))
         self.cluster.wait_until_whole(self.session)
-        self.radios = [Radio(self.cluster, RADIO_PORT + place) for place in range(2)]
+        air, ports = (Air(), Air()), [RADIO_PORT, RADIO_PORT + 1]
+        self.radios = [SlowRadio(self.cluster, port, air) if is_slow else Radio(self.cluster, port) for port in ports]
         for radio, station in zip(self.radios, stations.names, strict=True):
             radio.terminal, radio.piece = stations.address(station), 1024
+
+    def trust(self) -> "Site":
+        """Clients that start from now on accept the stations' certificate, if there is one."""
+        if self.scheme == "wss":
+            os.environ.update(self.authority.trusting_environment())
+        return self
 
     def start(self, *flags: str, stations: int = 1, token: str | None = None) -> Driver:
         addresses = ["{}://{}:{}/v1/session".format(self.scheme, *radio.address) for radio in self.radios[:stations]]
@@ -44,10 +54,11 @@ class Site:
         return first + self.draw.randbytes(size - 1)
 
     def stream(self, client: Driver, seconds: float) -> None:
-        """Inputs of many sizes, some of which come back whole."""
-        for _ in range(int(seconds * 50)):
-            client.send(self.noise(self.draw.choice([1, 80, 80, 80, 3000, 9000]), self.draw.choice([b"n", b"R"])))
-            time.sleep(0.02)
+        """Inputs of many sizes, some of which come back whole. They take about half of a slow link."""
+        rate, sizes = (4, [1, 80, 80, 80, 80, 2100]) if self.is_slow else (50, [1, 80, 80, 80, 3000, 9000])
+        for _ in range(int(seconds * rate)):
+            client.send(self.noise(self.draw.choice(sizes), self.draw.choice([b"n", b"R"])))
+            time.sleep(1 / rate)
 
     def load_both_ways(self, client: Driver) -> None:
         for _ in range(6):
@@ -56,13 +67,21 @@ class Site:
             client.must_catch_up()
 
 
-def check(seconds: int = 10, has_tls: bool = False) -> Callable[[Callable[[Site], None]], None]:
-    """Declares the function as a case for each client."""
+FAST, SLOW, BOTH = [False], [True], [False, True]
+
+
+def check(seconds: int = 10, links: list[bool] = FAST, needs_tls: bool = False) -> Callable[[Callable[[Site], None]], None]:
+    """Declares the function as a case for each client and link, with TLS and without. With `needs_tls` it must call `trust`."""
 
     def declare(function: Callable[[Site], None]) -> None:
-        for name, command in DRIVERS.items():
-            run = functools.wraps(function)(lambda it=command: function(Site(it, has_tls)))
-            globals()[f"{name}_{function.__name__}"] = case(f"{name}-client", seconds=seconds)(run)
+        for name, has_tls, is_slow in itertools.product(DRIVERS, [True] if needs_tls else [False, True], links):
+
+            @functools.wraps(function)
+            def run(form: tuple = (DRIVERS[name], has_tls, is_slow)) -> None:
+                function(Site(*form) if needs_tls else Site(*form).trust())
+
+            suffix = "_over_tls" * (has_tls and not needs_tls) + "_at_24_kbit" * is_slow
+            globals()[f"{name}_{function.__name__}{suffix}"] = case(f"{name}-client", seconds=seconds + 10 * is_slow)(run)
 
     return declare
 
@@ -75,7 +94,7 @@ def carries_every_size_and_reports_a_failure(site: Site) -> None:
     demand(client.numbers("failed") == [3], f"the failed inputs are {client.numbers('failed')}")
 
 
-@check(20)
+@check(20, BOTH)
 def loses_nothing_with_its_connections(site: Site) -> None:
     client, radio = site.served(), site.radios[0]
     # So that acknowledgements and parts of outputs are on their way at each cut.
@@ -90,7 +109,7 @@ def loses_nothing_with_its_connections(site: Site) -> None:
     client.must_catch_up()
 
 
-@check(15)
+@check(15, BOTH)
 def notices_a_silent_link_and_says_so(site: Site) -> None:
     client, radio = site.served(), site.radios[0]
     radio.fade()
@@ -102,7 +121,7 @@ def notices_a_silent_link_and_says_so(site: Site) -> None:
     demand(news[-1] == "serving", "it did not say that it is served again")
 
 
-@check(15)
+@check(15, BOTH)
 def leaves_a_dead_station_and_a_frozen_one(site: Site) -> None:
     client, stations = site.served(stations=2), site.cluster.stations
     stations.kill("farm/1")
@@ -115,7 +134,7 @@ def leaves_a_dead_station_and_a_frozen_one(site: Site) -> None:
     client.must_catch_up()
 
 
-@check()
+@check(10, BOTH)
 def stays_with_its_station_while_the_other_is_dead(site: Site) -> None:
     client = site.served(stations=2)
     site.cluster.stations.kill("farm/2")
@@ -134,6 +153,14 @@ def takes_a_large_output_at_48_kbit(site: Site) -> None:
     client.send(b"B\1", b"after it")
     client.must_catch_up()
     demand(radio.upgrades == 1, f"it connected {radio.upgrades} times")
+
+
+@check(25, SLOW)
+def takes_a_large_output_with_both_stations(site: Site) -> None:
+    """It needs 22 s of the link, and begins again on each new connection."""
+    client = site.served(stations=2)
+    client.send(b"B\1", b"after it")
+    client.must_catch_up()
 
 
 @check(25)
@@ -212,7 +239,7 @@ def joins_transient_outputs_and_counts_the_missed(site: Site) -> None:
         last = int(number)
 
 
-@check()
+@check(10, BOTH)
 def carries_on_from_its_stored_position_or_afresh(site: Site) -> None:
     client = site.served()
     site.radios[0].delay_down_s = 0.05
@@ -233,7 +260,7 @@ def carries_on_from_its_stored_position_or_afresh(site: Site) -> None:
     demand(heir.outputs() == [*client.outputs()[outputs:], b"again"], "it lacks an output that was never confirmed")
 
 
-@check(20)
+@check(20, BOTH)
 def carries_on_after_its_program_was_suspended(site: Site) -> None:
     """As when a headset is taken off. The terminal has hung up by the time that it wakes."""
     client = site.served()
@@ -246,7 +273,7 @@ def carries_on_after_its_program_was_suspended(site: Site) -> None:
     client.must_catch_up()
 
 
-@check()
+@check(10, BOTH)
 def gives_way_to_a_newer_connection(site: Site) -> None:
     token = site.cluster.token(site.session)
     older = site.served(token=token)
@@ -257,7 +284,7 @@ def gives_way_to_a_newer_connection(site: Site) -> None:
     newer.must(lambda: newer.outputs()[-1:] == [b"mine now"], "carry on")
 
 
-@check(20)
+@check(20, BOTH)
 def renews_its_token(site: Site) -> None:
     expiry = time.time() + 10
     client = site.served(token=site.cluster.token(site.session, 0, "--expires", "10s"))
@@ -271,7 +298,7 @@ def renews_its_token(site: Site) -> None:
     client.must_catch_up()
 
 
-@check(15)
+@check(15, BOTH)
 def keeps_its_position_from_other_tokens(site: Site) -> None:
     """It has never reached a station, so nothing but its first token says whose its waiting input is."""
     other = site.cluster.create("other", apps.echo())
@@ -302,12 +329,11 @@ def ends_when_it_is_told_to(site: Site) -> None:
     demand(site.radios[0].upgrades == 2, "it connected again after its end")
 
 
-@check(15, has_tls=True)
+@check(15, needs_tls=True)
 def speaks_tls_only_to_a_station_that_it_trusts(site: Site) -> None:
     doubter = site.start()
     doubter.must(lambda: doubter.said("refused"), "report that it is not served")
     doubter.process.kill()
     demand("opened" not in site.cluster.stations.log("farm/1"), "it gave its token to a station that it cannot verify")
-    os.environ.update(site.authority.trusting_environment())
-    client = site.served()
+    client = site.trust().served()
     site.load_both_ways(client)

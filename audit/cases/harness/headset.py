@@ -104,12 +104,18 @@ class Radio:
                 in_background(self.take, source, in_flight, source is far, self.fades)
                 in_background(self.deliver, in_flight, target, self.fades)
 
+    def count(self, data, is_first_up):
+        """TLS hides the request, so there every handshake counts as an upgrade."""
+        self.upgrades += data.startswith(b"GET /v1/session ") or (is_first_up and data.startswith(b"\x16\x03"))
+
     def take(self, source, in_flight, is_down, fades):
+        is_first = not is_down
         while fades == self.fades:
             data = b""
             with contextlib.suppress(OSError):
                 data = source.recv(16384)
-            self.upgrades += data.startswith(b"GET /v1/session ")
+            self.count(data, is_first)
+            is_first = False
             if not data:
                 return in_flight.put((time.time() + self.delay_down_s * is_down, data))
             rate = self.bytes_a_second_down if is_down else self.bytes_a_second_up
