@@ -38,6 +38,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Restoring a saved session](restoring.md) | The operator's machine replays the save and uploads an ordinary base |
 | [Names in the cluster file](stable-names.md) | Sites and hosts have stable names, and an edit that would change their meaning is refused |
 | [Commands on many sessions](many-sessions.md) | Each session goes through the command for one, and a second run carries on |
+| [Dialling on slow links](dialling.md) | TLS records fit in a packet, a client's patience lasts until the link is steady, and probes back off |
 | [Checking any client](checking-any-client.md) | A suite drives it through lines of text, against real stations. A client in C# passes it |
 | [An HTTP API](http-api.md) | It has a credential of its own, and calls what the commands call. Stations remember each request to create a session |
 | [Watching a fleet](watching-a-fleet.md) | The console asks what `status` asks, and says how old and how whole its answer is |

@@ -360,6 +360,11 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 
 `the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.
 
+## O2805's test, and T2731's cases
+
+O2805's has moved to `page.test.js`. **Its stations are now given each other's addresses,** which they cannot learn by themselves. It has the same 8 s, and also demands every output and receipt once and in order.
+T2731's waited 3 s for the station to end. They now wait until it has ended or listens, and then demand a handshake too. Nobody else has checked these changes.
+
 ## O2660's cases
 
 They opened the page on apps that are not the reference app, to which it now sends nothing (O2808). Their apps now welcome a client as that one does, and the demands are unchanged.

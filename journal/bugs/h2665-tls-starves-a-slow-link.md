@@ -1,9 +1,10 @@
-Open. **H2665: over TLS, a headset on a link of 48 or 64 kbit/s never gets an output of 60 kB, or anything after it.** It reports `unreachable`, and dials again every 2 s for ever. Without TLS the output takes 10 s. The manual promises no false silence down to about 24 kbit/s.
+Fixed. **H2665: over TLS, a headset on a link of 48 or 64 kbit/s never got an output of 60 kB, or anything after it.** It reported `unreachable`, and dialled again every 2 s for ever.
 
-- **Trigger.** A slow link, and no fault.
-- **Cause.** `Stream::write` in `crates/http/src/stream.rs` gives rustls all the 2 KiB parts together, which makes records of 16 KiB. A headset can read nothing of a record until it is whole, which takes 2.7 s at 48 kbit/s. By reading, `moved` shares the first record, and a client waits only 1.8 s for that (`allowedOpening`).
-- **Suggested fix.** Set `max_fragment_size` to about 2 KiB in `crates/http/src/tls.rs`. Let a client's wait grow when a connection falls silent after `opened`, since a proxy that ends TLS makes large records too.
+Found by a model, on real processes at `58693543`. It took no fault.
 
-Found by a model, on real processes at `58693543`.
+- **Cause.** rustls was given all of an output's 2 KiB parts together, and made records of 16 KiB. Nothing of a record can be read until it is whole, which took 2.7 s. `moved` shared the first. A client's wait for that never grew, since `opened` set it back to 1.8 s.
+- **Fix.** Records have at most 1,400 bytes. In both clients the wait for `moved` stays long until messages come steadily, and grows also when the other station takes over. So a proxy that makes large records works too. [The design](../dialling.md) has the options.
+- **Cost.** 1.6% more bytes in large outputs over TLS.
 
-    audit/cases/run H2665
+    audit/cases/run H2665 any_client
+    cd headset && node --test test/slow-links.test.js

@@ -1,9 +1,10 @@
-Open. **T2668: a JavaScript client that uses live data cannot connect over TLS at 48 kbit/s, because its own probes fill the link.** It opened about 225 connections in 25 s. Without tracks it is served in 1 s. It got through at 64 kbit/s. This was under Node.js, and no browser was tried.
+Fixed. **T2668: a JavaScript client that used live data could not connect over TLS at 48 kbit/s, because its own probes filled the link.** It opened about 225 connections in 25 s.
 
-- **Trigger.** A slow link with TLS, and no fault.
-- **Cause.** `probeWhileHanging` in `headset/src/client.ts` takes a dial of over 80 ms for a hung one, and sends a `HEAD` request every 80 to 100 ms. Over TLS each is a whole handshake.
-- **Suggested fix.** Have at most two probes under way, and back off. Do not probe until a dial has taken clearly longer than the last that worked.
+Found by a model, on real processes at `58693543`. It took no fault.
 
-Found by a model, on real processes at `58693543`.
+- **Cause.** Any dial of over 80 ms was taken for a hung one, and a `HEAD` request was sent every 80 to 100 ms. Over TLS each is a whole handshake.
+- **Fix.** It probes only after the link has fallen silent, and once a dial has taken twice as long as the last that worked. At most two probes are under way, and the pause grows from 0.2 to 3 s. [The design](../dialling.md) has the options.
+- **Cost.** The end of an outage is seen within 0.3 s if it lasted 10 s, and within 3 s if it lasted half a minute. It was 0.1 s. A client that has never connected does not probe, and waits up to 7.2 s as others do.
 
     audit/cases/run T2668
+    cd headset && node --test test/slow-links.test.js

@@ -1,9 +1,8 @@
-Open. **T2726: the C# client drops its connection at a fragmented WebSocket message.** It got none of 5 transient outputs, and connected again for each. The JavaScript client got all.
+Fixed. **T2726: the C# client dropped its connection at a fragmented WebSocket message.** It got none of 5 transient outputs.
 
-- **Trigger.** A gateway that splits frames at 4 KiB. The case has its own, and no real one was tried.
-- **Cause.** `Framing.Read` in `headset/csharp/Framing.cs` refuses continuation frames.
-- **Suggested fix.** Join the fragments, as RFC 6455 requires in section 5.4.
+Found by a model, with a gateway of its own that splits frames at 4 KiB.
 
-Found by a model, on real processes at `58693543`.
+- **Cause.** The reader took only the frames that a terminal itself sends.
+- **Fix.** It joins fragments, up to 1 MiB in all, and answers control frames between them (RFC 6455, section 5.4). A whole frame is not copied, so it costs nothing.
 
     audit/cases/run T2726
