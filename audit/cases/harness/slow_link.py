@@ -9,18 +9,20 @@ import time
 from .cluster import Cluster
 from .headset import Radio
 
-BYTES_A_SECOND, PACKET, HEADERS = 3000, 1400, 40
+HEADERS = 40
 
 
 class Air:
     """One direction. All connections take turns in it, a packet at a time."""
+
+    bytes_a_second, packet_bytes = 3000, 1400
 
     def __init__(self) -> None:
         self.lock, self.free_at = threading.Lock(), 0.0
 
     def carry(self, packet: bytes) -> None:
         with self.lock:
-            due = self.free_at = max(self.free_at, time.time()) + (len(packet) + HEADERS) / BYTES_A_SECOND
+            due = self.free_at = max(self.free_at, time.time()) + (len(packet) + HEADERS) / self.bytes_a_second
         time.sleep(max(0, due - time.time()))
 
 
@@ -35,7 +37,7 @@ class SlowRadio(Radio):
         while packet and fades == self.fades and in_flight.qsize() < 3:
             packet = b""
             with contextlib.suppress(OSError):
-                packet = source.recv(PACKET)
+                packet = source.recv(self.up_and_down[is_down].packet_bytes)
             self.count(packet, is_first and not is_down)
             self.up_and_down[is_down].carry(packet)
             in_flight.put((time.time() + self.delay_down_s * is_down, packet))
