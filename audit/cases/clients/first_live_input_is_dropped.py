@@ -10,7 +10,8 @@ from harness.drivers import DRIVERS, Driver
 def send_first(*flags: str) -> None:
     cluster = Cluster()
     session = cluster.create("job", apps.from_text((machine.FILES / "mirror.wat").read_text()))
-    client = Driver(DRIVERS["javascript"], ["ws://{}:{}/v1/session".format(*cluster.address("t0"))], cluster.token(session), *flags)
+    address = "ws://{}:{}/v1/session".format(*cluster.address("t0"))
+    client = Driver(DRIVERS["javascript"], [address], cluster.token(session), *flags)
     wait_for(lambda: client.said("serving"), "the client to be served")
     client.tell("live", 600_000, 0, 1, b"the first change")
     wait_for(lambda: client.said("live-sent") or client.said("live-dropped"), "word of the input")

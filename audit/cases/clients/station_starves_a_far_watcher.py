@@ -5,7 +5,6 @@ station must get that. A little jitter makes the station's word of release late 
 """
 
 import itertools
-import time
 
 from forwarder import FIRST_HOST, FIRST_STATION
 
