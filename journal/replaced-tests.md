@@ -360,6 +360,10 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 
 `the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before. Nobody else has checked this change.
 
+## The simulator's first live input after a fresh join (O3322)
+
+It demanded that a dependent one is dropped. If the session has no input of that client, it now demands that it is not, as for any first process. Nobody else has checked this change.
+
 ## O2805's test, and T2731's cases
 
 O2805's has moved to `page.test.js`. **Its stations are now given each other's addresses,** which they cannot learn by themselves. It has the same 8 s, and also demands every output and receipt once and in order.

@@ -40,14 +40,14 @@ namespace Statite
             }
         }
 
-        readonly Track[] tracks;
+        readonly Track[] tracks = Enumerable.Range(0, Wire.Tracks).Select(_ => new Track()).ToArray();
         readonly Pacing small = new Pacing(32 << 10, 100), large = new Pacing(16 << 10, 1);
         /// <summary>What the last track to go had sent. One that has been idle starts from there.</summary>
         long round;
         long lastTicket;
 
         /// <summary>A client that carries on from another cannot know whether that dropped its last input.</summary>
-        public LiveInputs(bool carriesOn) => tracks = Enumerable.Range(0, Wire.Tracks).Select(_ => new Track { HasGap = carriesOn }).ToArray();
+        public void StartWithGaps() => Array.ForEach(tracks, it => it.HasGap = true);
 
         /// <summary>Each ticket with the number of its last part, or with 0 if it has been dropped.</summary>
         public readonly Queue<(long Ticket, long Input)> Outcomes = new Queue<(long, long)>();

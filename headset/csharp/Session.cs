@@ -28,7 +28,7 @@ namespace Statite
         const int FramesInAnUpdate = 4096;
 
         readonly Clock clock = new Clock();
-        readonly LiveInputs live;
+        readonly LiveInputs live = new LiveInputs();
         readonly Stations stations;
         readonly Position position;
         readonly int[] tracks;
@@ -58,7 +58,7 @@ namespace Statite
             this.position = position ?? new Position();
             TakeToken(token);
             mayJoinAfresh = afresh;
-            live = new LiveInputs(carriesOn: position != null || afresh);
+            if (position != null) live.StartWithGaps();
             keptBytes = this.position.Unacknowledged.Sum(it => (long)Wire.Cost(it));
             stations = new Stations(uris, OnLeft);
             long unserved = UnixTime - this.position.UnservedSince;
@@ -380,6 +380,7 @@ namespace Statite
             position.Acknowledged = standing.Number("acknowledged");
             position.Outputs = standing.Number("outputs");
             position.Digest = standing.Text("digest");
+            if (position.Acknowledged > 0) live.StartWithGaps();
             JoinedAfresh?.Invoke(new Standing
             {
                 Acknowledged = position.Acknowledged, Outputs = position.Outputs,

@@ -88,20 +88,17 @@ class Pacing {
     }
 }
 class Track {
-    hasGap;
     begun;
     waiting = [];
     waitingBytes = 0;
     sentBytes = 0;
-    constructor(hasGap) {
-        this.hasGap = hasGap;
-    }
+    hasGap;
     get next() {
         return this.begun ?? this.waiting[0];
     }
-    startsWithUseless(now) {
+    startsWithUseless(now, carriesOn) {
         const [first] = this.waiting;
-        return first !== undefined && (now > first.staleAfter || (first.dependent && this.hasGap));
+        return first !== undefined && (now > first.staleAfter || (first.dependent && (this.hasGap ?? carriesOn)));
     }
     takeWaiting(isDropped) {
         const input = this.waiting.shift();
@@ -123,7 +120,7 @@ class LiveInputs {
     add(parts, { lifetimeMs, track: number = 0, dependent = false }) {
         if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0))
             throw new RangeError("`lifetimeMs` must be a positive number");
-        const track = (this.tracks[checkedTrack(number)] ??= new Track(this.carriesOn));
+        const track = (this.tracks[checkedTrack(number)] ??= new Track());
         const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
         track.waiting.push(input);
         track.waitingBytes += input.bytes;
@@ -136,7 +133,7 @@ class LiveInputs {
     take(now, input, hasRoom) {
         let track;
         for (const each of this.tracks.filter(Boolean)) {
-            while (each.startsWithUseless(now))
+            while (each.startsWithUseless(now, this.carriesOn()))
                 this.dropFirstOf(each);
             if (each.next && each.sentBytes < (track?.sentBytes ?? Infinity) && hasRoom(this.pacingOf(each.next)))
                 track = each;
@@ -408,7 +405,7 @@ export class Session {
         this.handlers = handlers;
         this.options = options;
         options.tracks?.forEach(checkedTrack);
-        this.carriesOn = Boolean(position ?? options.afresh);
+        this.carriesOn = Boolean(position);
         this.stations = new Stations([url].flat(), {
             opened: () => this.open(),
             message: (data) => this.onMessage(data),
@@ -441,7 +438,7 @@ export class Session {
     sendLive(payload, options) {
         if (this.closed)
             throw new Error("the session is closed");
-        const ticket = (this.live ??= new LiveInputs(this.handlers, this.carriesOn)).add([payload].flat().map(checkedCopy), options);
+        const ticket = (this.live ??= new LiveInputs(this.handlers, () => this.carriesOn)).add([payload].flat().map(checkedCopy), options);
         this.pump();
         return ticket;
     }
@@ -644,6 +641,7 @@ export class Session {
         const { acknowledged, outputs, digest, missed } = this.standing;
         this.standing = undefined;
         Object.assign(this.position, { acknowledged, outputs, digest });
+        this.carriesOn ||= acknowledged > 0;
         this.handlers.joinedAfresh?.({ acknowledged, outputs, missed });
     }
     onPending(input) {

@@ -268,17 +268,16 @@ class Track {
   waitingBytes = 0;
   /** The track with the lowest goes next. */
   sentBytes = 0;
-
-  /** `hasGap` says that the last input to leave `waiting` was dropped. */
-  constructor(private hasGap: boolean) {}
+  /** The last input to leave `waiting` was dropped. */
+  private hasGap: boolean | undefined;
 
   get next(): LiveInput | undefined {
     return this.begun ?? this.waiting[0];
   }
 
-  startsWithUseless(now: number): boolean {
+  startsWithUseless(now: number, carriesOn: boolean): boolean {
     const [first] = this.waiting;
-    return first !== undefined && (now > first.staleAfter || (first.dependent && this.hasGap));
+    return first !== undefined && (now > first.staleAfter || (first.dependent && (this.hasGap ?? carriesOn)));
   }
 
   takeWaiting(isDropped: boolean): LiveInput {
@@ -299,12 +298,12 @@ class LiveInputs {
   /** A client that carries on from another cannot know whether that dropped its last input. */
   constructor(
     private readonly handlers: Handlers,
-    private readonly carriesOn: boolean,
+    private readonly carriesOn: () => boolean,
   ) {}
 
   add(parts: Uint8Array[], { lifetimeMs, track: number = 0, dependent = false }: LiveOptions): number {
     if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0)) throw new RangeError("`lifetimeMs` must be a positive number");
-    const track = (this.tracks[checkedTrack(number)] ??= new Track(this.carriesOn));
+    const track = (this.tracks[checkedTrack(number)] ??= new Track());
     const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
     track.waiting.push(input);
     track.waitingBytes += input.bytes;
@@ -319,7 +318,7 @@ class LiveInputs {
   take(now: number, input: number, hasRoom: (pacing: Pacing) => boolean): Uint8Array | undefined {
     let track: Track | undefined;
     for (const each of this.tracks.filter(Boolean)) {
-      while (each.startsWithUseless(now)) this.dropFirstOf(each);
+      while (each.startsWithUseless(now, this.carriesOn())) this.dropFirstOf(each);
       if (each.next && each.sentBytes < (track?.sentBytes ?? Infinity) && hasRoom(this.pacingOf(each.next))) track = each;
     }
     if (!track) return undefined;
@@ -595,7 +594,7 @@ class Stations {
 
 export class Session {
   private live: LiveInputs | undefined;
-  private readonly carriesOn: boolean;
+  private carriesOn: boolean;
   /** By track, the pieces so far of the transient output that is arriving. */
   private pieces: Uint8Array[][] = [];
   private readonly stations: Stations;
@@ -641,7 +640,7 @@ export class Session {
     private readonly options: Options = {},
   ) {
     options.tracks?.forEach(checkedTrack);
-    this.carriesOn = Boolean(position ?? options.afresh);
+    this.carriesOn = Boolean(position);
     this.stations = new Stations([url].flat(), {
       opened: () => this.open(),
       message: (data) => this.onMessage(data),
@@ -679,7 +678,7 @@ export class Session {
    */
   sendLive(payload: Uint8Array | readonly Uint8Array[], options: LiveOptions): number {
     if (this.closed) throw new Error("the session is closed");
-    const ticket = (this.live ??= new LiveInputs(this.handlers, this.carriesOn)).add([payload].flat().map(checkedCopy), options);
+    const ticket = (this.live ??= new LiveInputs(this.handlers, () => this.carriesOn)).add([payload].flat().map(checkedCopy), options);
     this.pump();
     return ticket;
   }
@@ -898,6 +897,7 @@ export class Session {
     const { acknowledged, outputs, digest, missed } = this.standing;
     this.standing = undefined;
     Object.assign(this.position, { acknowledged, outputs, digest });
+    this.carriesOn ||= acknowledged > 0;
     this.handlers.joinedAfresh?.({ acknowledged, outputs, missed });
   }
 

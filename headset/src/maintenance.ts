@@ -38,7 +38,8 @@ export function parse(payload: Uint8Array): Output | undefined {
   if (payload.length < HEAD_BYTES) return undefined;
   const view = new DataView(payload.buffer, payload.byteOffset, payload.length);
   const bodyAt = HEAD_BYTES + view.getUint8(1) * READING_BYTES;
-  if (!(view.getUint8(0) in Kind) || view.getUint16(2) !== 0 || payload.length < bodyAt) return undefined;
+  const hasStrayStatus = view.getUint16(2) !== 0 && view.getUint8(0) !== Kind.Answered;
+  if (!(view.getUint8(0) in Kind) || hasStrayStatus || payload.length < bodyAt) return undefined;
   return {
     kind: view.getUint8(0),
     client: view.getUint32(4, true),

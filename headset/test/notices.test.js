@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { copyFile, mkdir, readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -16,7 +17,7 @@ function pageTest(name, body) {
     const cluster = new Cluster();
     t.after(() => cluster.stop());
     await cluster.start();
-    await body(cluster, await (await launch(t)).newContext());
+    await body(cluster, await (await launch(t)).newContext(), t);
   });
 }
 
@@ -117,6 +118,32 @@ pageTest("O2808: a token that is cut short can be replaced", async (cluster, con
     await page.click("text=Join as the technician");
     await shows(page, "#status", status);
   }
+});
+
+pageTest("O3321: a service's answer is not taken for another app's output", async (cluster, context, t) => {
+  const service = createServer((_, answer) => answer.writeHead(200).end("ok")).listen(8080, cluster.ip);
+  t.after(() => service.close().closeAllConnections());
+  const app = join(cluster.directory, "app");
+  await mkdir(app);
+  for (const name of ["maintenance.wasm", "statite.toml"]) await copyFile(join(ROOT, "apps/maintenance", name), join(app, name));
+  await writeFile(join(app, "statite.toml"), (await readFile(join(app, "statite.toml"), "utf8")).replace("127.0.0.1", cluster.ip));
+  // The app's `Args`, with an overlay each second. No byte is over 127, so they can be given as text.
+  const args = Buffer.alloc(120);
+  for (const [field, value] of [[1, 32 << 20], [3, 4 << 20], [4, 1 << 20], [12, 1 << 30]]) args.writeUInt32LE(value, 8 * field);
+  args.writeDoubleLE(2, 8 * 11);
+  await writeFile(join(cluster.directory, "list.json"), JSON.stringify([{ name: "findings", args: args.toString() }]));
+  await cluster.run("session", "create", "--from", "list.json", "--app", app);
+  const address = `${cluster.address}#token=${await cluster.run("token", "findings", "--client", "0")}`;
+
+  // A tab that crashes has no `pagehide`.
+  await context.addInitScript(() => addEventListener("pagehide", (event) => event.stopImmediatePropagation()));
+  const first = await openAndBeServed(context, address);
+  await shows(first, "#saved", /^[1-9]\d\d/);
+  await first.close();
+  const page = await open(context, address);
+  await page.click("#afresh");
+  await shows(page, "#status", /Live|Failed/);
+  assert.equal(await page.textContent("#notice"), "");
 });
 
 pageTest("O2808: another app is sent nothing", async (cluster, context) => {

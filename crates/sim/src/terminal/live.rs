@@ -168,6 +168,8 @@ impl World {
         );
         (terminal.acknowledged, terminal.delivered, terminal.digest) = (acknowledged, delivered, digest);
         terminal.saved = Saved { acknowledged, delivered, digest, inputs: Vec::new() };
+        // If the session has no input of this client, nothing tells this process from the first.
+        terminal.live.carries_on = acknowledged > Seq(0);
         let session = &self.sessions[terminal.session];
         let may_not_know = session.shared_tokens.contains(&terminal.id) || session.oracle.may_lose;
         let is_untold = std::mem::take(&mut terminal.is_removed) && missed.is_none() && !may_not_know;
