@@ -17,6 +17,8 @@ namespace Statite
         public readonly Dictionary<int, MemoryStream> Pieces = new Dictionary<int, MemoryStream>();
         public Stage Stage;
         public bool HasSentOpen;
+        /// <summary>From then on an output can be the cause of a silence, since <c>moved</c> may share a TLS record with it.</summary>
+        public bool HasHeard;
         /// <summary>The station has said that it cannot reach the session.</summary>
         public bool IsRefused;
         /// <summary>It has refused for any reason. Only its <c>reopened</c> ends that, since a session that serves nobody still moves.</summary>
@@ -74,7 +76,7 @@ namespace Statite
         /// <summary>Null between two connections.</summary>
         public Link Current { get; private set; }
 
-        long Allowed => Current.Stage == Stage.Opening ? allowedOpening : allowedSilence;
+        long Allowed => Current.HasHeard ? allowedSilence : allowedOpening;
 
         public void Watch(long now)
         {
@@ -101,6 +103,7 @@ namespace Statite
                 silentAt = now;
             }
             Current.HeardAt = now;
+            Current.HasHeard = true;
             if (now - silentAt >= SteadyMs) allowedOpening = allowedSilence = SilenceMs;
         }
 
@@ -165,8 +168,8 @@ namespace Statite
         void AllowLongerSilence(long now)
         {
             if (Current.Stage == Stage.Delivering) return;
-            if (Current.Stage == Stage.Opening) allowedOpening = Math.Min(2 * allowedOpening, LongestOpeningMs);
-            else allowedSilence = Math.Min(2 * allowedSilence, LongestSilenceMs);
+            if (Current.HasHeard) allowedSilence = Math.Min(2 * allowedSilence, LongestSilenceMs);
+            else allowedOpening = Math.Min(2 * allowedOpening, LongestOpeningMs);
             silentAt = now;
         }
     }

@@ -170,6 +170,7 @@ class Stations {
     isRefused = false;
     dialledAt = 0;
     heardAt = 0;
+    hasHeard = false;
     cutOffSince;
     place = 0;
     spare;
@@ -244,7 +245,7 @@ class Stations {
         if (isWithinOutput && now - this.heardAt >= SLOW_PART_MS) {
             [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
         }
-        [this.heardAt, this.linkSilentSince, this.failures[this.place]] = [now, undefined, 0];
+        [this.heardAt, this.hasHeard, this.linkSilentSince, this.failures[this.place]] = [now, true, undefined, 0];
         if (now - this.silentAt >= STEADY_MS)
             this.allowedOpening = this.allowedSilence = REFUSE_MS;
     }
@@ -266,7 +267,7 @@ class Stations {
         return (this.place + 1) % this.urls.length;
     }
     get allowedMs() {
-        return this.stage === "opening" ? this.allowedOpening : this.allowedSilence;
+        return this.hasHeard ? this.allowedSilence : this.allowedOpening;
     }
     isSilent(now) {
         return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
@@ -277,10 +278,10 @@ class Stations {
     allowLongerSilence() {
         if (this.stage === "delivering")
             return;
-        if (this.stage === "opening")
-            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
-        else
+        if (this.hasHeard)
             this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+        else
+            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
         this.silentAt = performance.now();
     }
     adopt(socket, dialledAt) {
@@ -301,7 +302,7 @@ class Stations {
         discard(this.socket);
         this.dropSpare();
         this.socket = this.cutOffSince = undefined;
-        [this.stage, this.isRefused] = ["opening", false];
+        [this.stage, this.hasHeard, this.isRefused] = ["opening", false, false];
         this.connection.ended();
     }
     tryTheNext(now) {

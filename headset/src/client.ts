@@ -360,12 +360,13 @@ interface Connection {
 /** Keeps one connection to one of a site's stations, and decides when to give it up. Nothing else dials or probes. */
 class Stations {
   socket: WebSocket | undefined;
-  /** Only a connection that is served can be silent because of an output. */
   stage: "opening" | "served" | "delivering" = "opening";
   /** The station has said that it cannot reach the session. */
   isRefused = false;
   dialledAt = 0;
   heardAt = 0;
+  /** After a connection's first message an output can be the cause of a silence, since `moved` may share a TLS record with it. */
+  private hasHeard = false;
   /** Since when the station has had no answer from a host, if that is too long. */
   private cutOffSince: number | undefined;
   /** The place in `urls` of the present connection, or of the next. */
@@ -455,7 +456,7 @@ class Stations {
     if (isWithinOutput && now - this.heardAt >= SLOW_PART_MS) {
       [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
     }
-    [this.heardAt, this.linkSilentSince, this.failures[this.place]] = [now, undefined, 0];
+    [this.heardAt, this.hasHeard, this.linkSilentSince, this.failures[this.place]] = [now, true, undefined, 0];
     if (now - this.silentAt >= STEADY_MS) this.allowedOpening = this.allowedSilence = REFUSE_MS;
   }
 
@@ -479,7 +480,7 @@ class Stations {
   }
 
   private get allowedMs(): number {
-    return this.stage === "opening" ? this.allowedOpening : this.allowedSilence;
+    return this.hasHeard ? this.allowedSilence : this.allowedOpening;
   }
 
   private isSilent(now: number): boolean {
@@ -493,8 +494,8 @@ class Stations {
   /** A connection is being left for its silence. If that hid its opening or its first output, the next needs more time. */
   private allowLongerSilence(): void {
     if (this.stage === "delivering") return;
-    if (this.stage === "opening") this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
-    else this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+    if (this.hasHeard) this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+    else this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
     this.silentAt = performance.now();
   }
 
@@ -519,7 +520,7 @@ class Stations {
     discard(this.socket);
     this.dropSpare();
     this.socket = this.cutOffSince = undefined;
-    [this.stage, this.isRefused] = ["opening", false];
+    [this.stage, this.hasHeard, this.isRefused] = ["opening", false, false];
     this.connection.ended();
   }
 

@@ -50,13 +50,13 @@ function start(t, urls, options, serve) {
 
 const sleep = (ms) => new Promise((done) => setTimeout(done, ms));
 
-for (const urls of [STATIONS.slice(0, 1), STATIONS]) {
-  test(`an output comes through a proxy whose TLS records take 5.5 s, with ${urls.length} stations`, async (t) => {
+for (const [urls, recordMs] of [[STATIONS.slice(0, 1), 5500], [STATIONS, 5500], [STATIONS, 11_000]]) {
+  test(`an output comes through a proxy whose TLS records take ${recordMs} ms, with ${urls.length} stations`, async (t) => {
     const world = start(t, urls, {}, async (socket) => {
       await sleep(100);
       socket.accept();
       socket.say(OPENED);
-      for (const record of [[MOVED, PART], [PART], [PART], [OUTPUT]]) await sleep(5500).then(() => socket.say(...record));
+      for (const record of [[MOVED, PART], [PART], [PART], [OUTPUT]]) await sleep(recordMs).then(() => socket.say(...record));
     });
     await world.runUntil(() => world.outputs, 90_000);
     assert.equal(world.outputs, 1, `it dialled ${world.dials} times`);
