@@ -28,9 +28,10 @@ Ending a record with each message would be exact. But the WebSocket library join
 A proxy that ends TLS makes large records anyway, so the clients had to change too. In virtual time, with records of 5.5 s, the old client dialled 43 times in 90 s and got nothing.
 
 - The wait for `moved` was set back by any message, and `opened` always came. After any message the wait is now the one for an output.
-- **Letting it grow only to 7.2 s, as a dial's does, failed in one real run of two.** A connection that has been given up still takes its output from the shared link. Each made the next later, and the client never got out of that.
 - With two stations it did not grow either, since the other always took over first. Both ways of leaving now count.
 - At 24 kbit/s a part takes 0.7 s, and sometimes one more packet. The other station is tried after 0.8 s, and a change begins the output again. So a part that takes 0.4 s doubles the patience at once.
+
+**A wrong guess.** That was thought to settle it, since it passed in virtual time and in the first real run. But connections that have been given up still take their outputs from the link that all share, and 11 of the next 12 runs failed. Lifting the limit of 7.2 s on the wait for `moved` did not help. It is open, as [T3390](bugs/t3390-large-records-on-a-shared-link.md).
 
 One wait for both was rejected: after an outage it would be 7.2 s long, and a station that then froze would be left 5 s late.
 
