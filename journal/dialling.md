@@ -39,20 +39,23 @@ One wait for both was rejected: after an outage it would be 7.2 s long, and a st
 
 A probe that a full link delays looks like one that an outage has swallowed, so there is no feedback to steer by. The time is from a link's return to service, in `headset/test/slow-links.test.js`. A handshake has 4 kB there, and the queue has no limit, which is the worst case.
 
-| Link before and after | Outage | Every 0.1 s, as it was | Up to 2 s | **Up to 3 s** | Up to 4 s |
+| Link before and after | Outage | Every 0.1 s, as it was | From 0.2 s, growing at once to 2 s | The same, to 3 s | **0.1 s for 12 s, then to 3 s** |
 |---|---|---|---|---|---|
-| Fast, fast | 10 s | 0.07 s | 0.17 s | 0.17 s | 0.17 s |
-| Fast, fast | 100 s | 0.07 s | 1.4 s | 2.2 s | 2.6 s |
+| Fast, fast | 10 s | 0.07 s | 0.17 s | 0.17 s | 0.07 s |
+| Fast, fast | 100 s | 0.07 s | 1.4 s | 2.2 s | 1.8 s |
 | 24 kbit/s, 24 kbit/s | 10 s | Over 200 s | 3.6 s | 3.6 s | 3.6 s |
-| Fast, 24 kbit/s | 60 s | Over 200 s | 3.8 s | 3.0 s | 5.1 s |
-| Fast, 24 kbit/s | 10 s | Over 200 s | 155 s | 64 s | 54 s |
+| Fast, 24 kbit/s | 60 s | Over 200 s | 3.8 s | 3.0 s | 5.6 s |
+| Fast, 24 kbit/s | 10 s | Over 200 s | 155 s | 64 s | 156 s |
+
+Growing at once looks best here. But on real processes overlays were then current 0.31 to 1.35 s after an outage of 10 s, where the limit is 1 s. The likely cause is that Node.js uses up several dead connections first, one for each probe. With the last column it took 0.32 to 0.42 s in six runs.
+A short outage of a fast link is the common case, so that decided it.
 
 **A wrong guess.** The first version went back to quick probes when one was answered, since the link was up. On a slow link that filled it again, and the fourth row never ended. The time that an answer took now sets the pace.
 
-Probes without TLS would be cheap, but a page that came over TLS may not send them.
+Probes without TLS are cheap, so their time sets no pace. A page that came over TLS may not send those.
 
 ## Left alone
 
-- The last row. To see the end of a short outage within a second takes about 30 probes, and a link that returns slow must carry some of them.
+- The last row. A link that returns slow must carry the rest of the quick probes. A real queue would drop most of them, but that was not measured.
 - A piece of a transient output has 4 KiB, which takes 1.4 s at 24 kbit/s. By calculation that can pass for silence, with or without TLS.
 - Probes were run under Node.js and against a stand-in, and not in a browser.

@@ -27,8 +27,8 @@ const MAX_LIVE_BYTES = 16 << 20;
 const SMALL_BYTES = 2 << 10;
 const STALLED_MS = 500;
 const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
-const HANG_MS = 80;
-const [PROBE_MS, LONGEST_PROBE_MS, PROBE_DOUBLING_MS] = [200, 3000, 6000];
+const [PROBE_MS, LONGEST_PROBE_MS, PROBE_LIFE_MS] = [80, 3000, 400];
+const [QUICK_PROBING_MS, PROBE_DOUBLING_MS] = [12_000, 1500];
 const [MOST_FAILURES, LONGEST_PROBING_MS] = [3, 120_000];
 class RecentBytes {
     acknowledgements = [];
@@ -179,7 +179,7 @@ class Stations {
     allowedSilence = REFUSE_MS;
     silentAt = -Infinity;
     linkSilentSince;
-    dialMs;
+    handshakeMs;
     probedAt = 0;
     redials = 0;
     canProbe = false;
@@ -295,8 +295,11 @@ class Stations {
         };
     }
     onOpen() {
-        this.dialMs = performance.now() - this.dialledAt;
+        this.timeHandshake(this.dialledAt);
         this.connection.opened();
+    }
+    timeHandshake(begunAt) {
+        this.handshakeMs = /^(wss|https):/i.test(this.urls[this.place]) ? performance.now() - begunAt : 0;
     }
     hangUp() {
         discard(this.socket);
@@ -340,27 +343,28 @@ class Stations {
     }
     probeWhileHanging(now, socket) {
         const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
-        if (!isHanging() || this.linkSilentSince === undefined || this.dialMs === undefined)
+        if (!isHanging() || this.linkSilentSince === undefined || this.handshakeMs === undefined)
             return;
-        const hangsAfter = this.dialledAt + Math.max(HANG_MS, 2 * this.dialMs) * 2 ** Math.max(0, this.redials - 1);
+        const hangsAfter = this.dialledAt + Math.max(PROBE_MS, 2 * this.handshakeMs) * 2 ** Math.max(0, this.redials - 1);
         if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs()))
             return;
         this.probedAt = now;
         const onAnswer = () => {
             if (!isHanging())
                 return;
-            [this.redials, this.linkSilentSince, this.dialMs] = [this.redials + 1, performance.now(), performance.now() - now];
+            [this.redials, this.linkSilentSince] = [this.redials + 1, performance.now()];
+            this.timeHandshake(now);
             this.dial();
         };
         void this.probe().then((outcome) => outcome === "answered" && onAnswer());
     }
     probePauseMs() {
         const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
-        const grown = PROBE_MS * 2 ** Math.max(0, silentMs / PROBE_DOUBLING_MS - 1);
-        return Math.min(Math.max(grown, 2 * (this.dialMs ?? 0)), LONGEST_PROBE_MS);
+        const grown = PROBE_MS * 2 ** Math.max(0, (silentMs - QUICK_PROBING_MS) / PROBE_DOUBLING_MS);
+        return Math.min(Math.max(grown, 2 * (this.handshakeMs ?? 0)), LONGEST_PROBE_MS);
     }
     async probe() {
-        const signal = AbortSignal.timeout(Math.floor(2 * this.probePauseMs()));
+        const signal = AbortSignal.timeout(Math.max(PROBE_LIFE_MS, Math.floor(2 * this.probePauseMs())));
         try {
             await fetch(this.urls[this.place].replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
             return "answered";

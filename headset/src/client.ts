@@ -53,13 +53,10 @@ const SMALL_BYTES = 2 << 10;
 const STALLED_MS = 500;
 /** A stream of live inputs that is full times its round trip this often, or after this many of them. */
 const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
-/** A dial hangs once it has taken this long, and twice as long as the last that worked. */
-const HANG_MS = 80;
-/**
- * The pause between probes of a silent link. Over TLS each is a whole handshake, and a link that they have filled looks
- * like one that is down. So the pause doubles with each `PROBE_DOUBLING_MS` after the first, until the slowest link has room.
- */
-const [PROBE_MS, LONGEST_PROBE_MS, PROBE_DOUBLING_MS] = [200, 3000, 6000];
+/** The least pause between probes of a silent link, the longest, and the least time that one is given. */
+const [PROBE_MS, LONGEST_PROBE_MS, PROBE_LIFE_MS] = [80, 3000, 400];
+/** A link that probes have filled looks like one that is down. So after this long, the pause doubles this often. */
+const [QUICK_PROBING_MS, PROBE_DOUBLING_MS] = [12_000, 1500];
 /** A station that has failed this often in a row is dialled only once a probe has not failed, or after this long. */
 const [MOST_FAILURES, LONGEST_PROBING_MS] = [3, 120_000];
 
@@ -380,8 +377,8 @@ class Stations {
   private silentAt = -Infinity;
   /** When the link last carried anything, if a connection has since been given up for its silence. */
   private linkSilentSince: number | undefined;
-  /** How long the last dial or probe that worked took. */
-  private dialMs: number | undefined;
+  /** How long the last dial or probe that worked took, if it was over TLS. Without, they cost a link very little. */
+  private handshakeMs: number | undefined;
   /** When the link was last tested, and how many connections in a row have been given up because it worked. */
   private probedAt = 0;
   private redials = 0;
@@ -512,8 +509,12 @@ class Stations {
   }
 
   private onOpen(): void {
-    this.dialMs = performance.now() - this.dialledAt;
+    this.timeHandshake(this.dialledAt);
     this.connection.opened();
+  }
+
+  private timeHandshake(begunAt: number): void {
+    this.handshakeMs = /^(wss|https):/i.test(this.urls[this.place]!) ? performance.now() - begunAt : 0;
   }
 
   private hangUp(): void {
@@ -562,14 +563,15 @@ class Stations {
    */
   private probeWhileHanging(now: number, socket: WebSocket): void {
     const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
-    if (!isHanging() || this.linkSilentSince === undefined || this.dialMs === undefined) return;
+    if (!isHanging() || this.linkSilentSince === undefined || this.handshakeMs === undefined) return;
     // The first redial may be given a dead connection from a pool. After that, an upgrade gets twice as long each time.
-    const hangsAfter = this.dialledAt + Math.max(HANG_MS, 2 * this.dialMs) * 2 ** Math.max(0, this.redials - 1);
+    const hangsAfter = this.dialledAt + Math.max(PROBE_MS, 2 * this.handshakeMs) * 2 ** Math.max(0, this.redials - 1);
     if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs())) return;
     this.probedAt = now;
     const onAnswer = () => {
       if (!isHanging()) return;
-      [this.redials, this.linkSilentSince, this.dialMs] = [this.redials + 1, performance.now(), performance.now() - now];
+      [this.redials, this.linkSilentSince] = [this.redials + 1, performance.now()];
+      this.timeHandshake(now);
       this.dial();
     };
     void this.probe().then((outcome) => outcome === "answered" && onAnswer());
@@ -577,13 +579,13 @@ class Stations {
 
   private probePauseMs(): number {
     const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
-    const grown = PROBE_MS * 2 ** Math.max(0, silentMs / PROBE_DOUBLING_MS - 1);
-    return Math.min(Math.max(grown, 2 * (this.dialMs ?? 0)), LONGEST_PROBE_MS);
+    const grown = PROBE_MS * 2 ** Math.max(0, (silentMs - QUICK_PROBING_MS) / PROBE_DOUBLING_MS);
+    return Math.min(Math.max(grown, 2 * (this.handshakeMs ?? 0)), LONGEST_PROBE_MS);
   }
 
-  /** Tests the present station with a plain request. It lasts for two pauses, so no more than two are under way. */
+  /** Tests the present station with a plain request. */
   private async probe(): Promise<"answered" | "failed" | "silent"> {
-    const signal = AbortSignal.timeout(Math.floor(2 * this.probePauseMs()));
+    const signal = AbortSignal.timeout(Math.max(PROBE_LIFE_MS, Math.floor(2 * this.probePauseMs())));
     try {
       await fetch(this.urls[this.place]!.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
       return "answered";

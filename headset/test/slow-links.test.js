@@ -108,12 +108,12 @@ test("a link of 24 kbit/s is not probed at the first dial, nor after a connectio
 });
 
 for (const [before, after, outageMs, withinMs] of [
-  [1000, 1000, 3000, 300],
-  [1000, 1000, 10_000, 500],
+  [1000, 1000, 3000, 150],
+  [1000, 1000, 10_000, 150],
   [1000, 1000, 100_000, 3100],
   [3, 3, 10_000, 8000],
   [1000, 3, 60_000, 15_000],
-  [1000, 3, 10_000, 90_000],
+  [1000, 3, 10_000, 180_000],
 ]) {
   test(`a link of ${before} kB/s that returns at ${after} kB/s after ${outageMs} ms is used within ${withinMs} ms`, async (t) => {
     const [world, link] = onOneLink(t, before);
