@@ -397,6 +397,18 @@ The control now also times the filling. It has its old input, share and demand i
 Another model judged the old control wrong, and a first replacement, whose frames had no cycle, weaker. It asked for a limit that is set against the filling too, and has not seen this one. A share of 0.15 showed [O3261](bugs/o3261-second-try-fails-between-two-rules.md).
 The second reader's proposal of more readings was tried, and does not reliably give more room: 300,000, 600,000 and 1,200,000 took 1,951, 3,489 and 3,300 ms, probably since a larger heap is collected less often. So the control stays weaker on a machine whose collections are quick.
 
+## A handover repeats nothing
+
+That story moved the session, left a keyed request silent for 15 s, and demanded no repeat, which is [T2652](bugs/t2652-handover-stops-a-calls-repeats.md) itself. Its request now reports progress for those 15 s, and the demand is the same.
+A new story demands no repeat before 5 s of silence and one within 5.6, after none, one or two moves. Nobody else has checked this change.
+
+## The count of `half-pass.toml`, and the simulator's repeated effects
+
+No other model has checked these two yet.
+
+- `half-pass.toml` expected 750 handovers, a figure copied from `plane-pass.toml`, whose 200 sessions make 800. Its own 100 sessions can make only 400, so it could never pass. It expects 375, the same share.
+- In a calm seed the simulator forbade any repeat of an effect, although its own burst cuts a source off for 300 ms ([T5](bugs/t5-failing-seeds.md)). A repeat is now allowed only of effects that had been called by the end of that. All later ones, and those of other sources, are checked as before.
+
 ## A backlog that does not fit its link
 
 `a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).
