@@ -3,6 +3,7 @@ const REFUSE_MS = 1800;
 const LONGEST_SILENCE_MS = 120_000;
 const LONGEST_OPENING_MS = 4 * REFUSE_MS;
 const STEADY_MS = 10_000;
+const SLOW_PART_MS = 400;
 const WATCH_MS = 50;
 const ABSENT_MS = 1100;
 const OPEN_WITHIN_MS = 5000;
@@ -26,7 +27,8 @@ const MAX_LIVE_BYTES = 16 << 20;
 const SMALL_BYTES = 2 << 10;
 const STALLED_MS = 500;
 const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
-const [PROBE_MS, PROBE_LIFE_MS] = [80, 400];
+const [PROBE_MS, LONGEST_PROBE_MS, PROBE_LIFE_MS] = [80, 3000, 400];
+const [QUICK_PROBING_MS, PROBE_DOUBLING_MS] = [12_000, 1500];
 const [MOST_FAILURES, LONGEST_PROBING_MS] = [3, 120_000];
 class RecentBytes {
     acknowledgements = [];
@@ -86,20 +88,17 @@ class Pacing {
     }
 }
 class Track {
-    hasGap;
     begun;
     waiting = [];
     waitingBytes = 0;
     sentBytes = 0;
-    constructor(hasGap) {
-        this.hasGap = hasGap;
-    }
+    hasGap;
     get next() {
         return this.begun ?? this.waiting[0];
     }
-    startsWithUseless(now) {
+    startsWithUseless(now, carriesOn) {
         const [first] = this.waiting;
-        return first !== undefined && (now > first.staleAfter || (first.dependent && this.hasGap));
+        return first !== undefined && (now > first.staleAfter || (first.dependent && (this.hasGap ?? carriesOn)));
     }
     takeWaiting(isDropped) {
         const input = this.waiting.shift();
@@ -121,7 +120,7 @@ class LiveInputs {
     add(parts, { lifetimeMs, track: number = 0, dependent = false }) {
         if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0))
             throw new RangeError("`lifetimeMs` must be a positive number");
-        const track = (this.tracks[checkedTrack(number)] ??= new Track(this.carriesOn));
+        const track = (this.tracks[checkedTrack(number)] ??= new Track());
         const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
         track.waiting.push(input);
         track.waitingBytes += input.bytes;
@@ -134,7 +133,7 @@ class LiveInputs {
     take(now, input, hasRoom) {
         let track;
         for (const each of this.tracks.filter(Boolean)) {
-            while (each.startsWithUseless(now))
+            while (each.startsWithUseless(now, this.carriesOn()))
                 this.dropFirstOf(each);
             if (each.next && each.sentBytes < (track?.sentBytes ?? Infinity) && hasRoom(this.pacingOf(each.next)))
                 track = each;
@@ -163,6 +162,218 @@ class LiveInputs {
         queueMicrotask(() => this.handlers.liveDropped?.(ticket));
     }
 }
+class Stations {
+    urls;
+    connection;
+    socket;
+    stage = "opening";
+    isRefused = false;
+    dialledAt = 0;
+    heardAt = 0;
+    hasHeard = false;
+    cutOffSince;
+    place = 0;
+    spare;
+    sparedAt = -Infinity;
+    allowedOpening = REFUSE_MS;
+    allowedSilence = REFUSE_MS;
+    silentAt = -Infinity;
+    linkSilentSince;
+    handshakeMs;
+    probedAt = 0;
+    redials = 0;
+    canProbe = false;
+    failures = [];
+    isClosed = false;
+    constructor(urls, connection) {
+        this.urls = urls;
+        this.connection = connection;
+        if (urls.length === 0)
+            throw new RangeError("a session needs at least one address");
+        for (const each of urls.slice(1)) {
+            if (!/^(ws|http)s?:$/.test(new URL(each).protocol))
+                throw new TypeError(`${each} is not a WebSocket's address`);
+        }
+    }
+    get unansweredSince() {
+        return this.cutOffSince ?? this.heardAt;
+    }
+    dial() {
+        this.hangUp();
+        if (!this.isClosed)
+            this.adopt(new WebSocket(this.urls[this.place]), performance.now());
+    }
+    leave(successor) {
+        const [since, pause] = [this.unansweredSince, this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS];
+        this.hangUp();
+        [this.place, this.redials] = [this.nextPlace, 0];
+        if (successor) {
+            this.adopt(successor, this.sparedAt);
+            this.onOpen();
+        }
+        else {
+            setTimeout(() => this.dialUnlessDown(), pause);
+        }
+        this.connection.left(since);
+    }
+    close() {
+        this.isClosed = true;
+        this.hangUp();
+    }
+    watch(now, hasLiveData) {
+        if (!this.socket)
+            return;
+        if (now - this.heardAt >= REFUSE_MS)
+            this.silentAt = now;
+        if (now - this.heardAt >= this.allowedMs) {
+            this.linkSilentSince ??= this.heardAt;
+            this.allowLongerSilence();
+            return this.leave();
+        }
+        if (this.urls.length > 1)
+            this.tryTheNext(now);
+        if (hasLiveData)
+            this.probeWhileHanging(now, this.socket);
+    }
+    excuse(later) {
+        this.heardAt = later(this.heardAt);
+        if (this.cutOffSince !== undefined)
+            this.cutOffSince = later(this.cutOffSince);
+    }
+    onHeard(isWithinOutput) {
+        const now = performance.now();
+        if (isWithinOutput && now - this.heardAt >= SLOW_PART_MS) {
+            [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
+        }
+        [this.heardAt, this.hasHeard, this.linkSilentSince, this.failures[this.place]] = [now, true, undefined, 0];
+        if (now - this.silentAt >= STEADY_MS)
+            this.allowedOpening = this.allowedSilence = REFUSE_MS;
+    }
+    onAlive(unansweredMs) {
+        this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
+        if (this.stage !== "opening" && !this.isInDoubt(performance.now()))
+            this.sparedAt = -Infinity;
+    }
+    onMoved() {
+        this.isRefused = false;
+        if (this.stage !== "opening")
+            return;
+        this.stage = "served";
+        if (this.canProbe || !("location" in globalThis))
+            return;
+        void this.probe().then((outcome) => (this.canProbe ||= outcome === "answered"));
+    }
+    get nextPlace() {
+        return (this.place + 1) % this.urls.length;
+    }
+    get allowedMs() {
+        return this.hasHeard ? this.allowedSilence : this.allowedOpening;
+    }
+    isSilent(now) {
+        return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
+    }
+    isInDoubt(now) {
+        return this.isSilent(now) || this.isRefused || this.cutOffSince !== undefined;
+    }
+    allowLongerSilence() {
+        if (this.stage === "delivering")
+            return;
+        if (this.hasHeard)
+            this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+        else
+            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
+        this.silentAt = performance.now();
+    }
+    adopt(socket, dialledAt) {
+        [this.socket, this.dialledAt, this.heardAt] = [socket, dialledAt, performance.now()];
+        socket.binaryType = "arraybuffer";
+        socket.onopen = () => this.onOpen();
+        socket.onmessage = ({ data }) => this.connection.message(data);
+        socket.onerror = socket.onclose = () => {
+            this.failures[this.place] = (this.failures[this.place] ?? 0) + 1;
+            this.leave();
+        };
+    }
+    onOpen() {
+        this.timeHandshake(this.dialledAt);
+        this.connection.opened();
+    }
+    timeHandshake(begunAt) {
+        this.handshakeMs = /^(wss|https):/i.test(this.urls[this.place]) ? performance.now() - begunAt : 0;
+    }
+    hangUp() {
+        discard(this.socket);
+        this.dropSpare();
+        this.socket = this.cutOffSince = undefined;
+        [this.stage, this.hasHeard, this.isRefused] = ["opening", false, false];
+        this.connection.ended();
+    }
+    tryTheNext(now) {
+        if (!this.isInDoubt(now))
+            return this.dropSpare();
+        if (now - this.sparedAt < TURN_MS)
+            return;
+        this.dropSpare();
+        const spare = new WebSocket(this.urls[this.nextPlace]);
+        [this.spare, this.sparedAt] = [spare, now];
+        spare.onerror = spare.onclose = () => this.dropSpare();
+        spare.onopen = () => {
+            if (!this.isInDoubt(performance.now()))
+                return this.dropSpare();
+            if (this.isSilent(performance.now()))
+                this.allowLongerSilence();
+            this.spare = undefined;
+            this.leave(spare);
+        };
+    }
+    dropSpare() {
+        discard(this.spare);
+        this.spare = undefined;
+    }
+    dialUnlessDown() {
+        const seemsDown = (this.failures[this.place] ?? 0) >= MOST_FAILURES && performance.now() - this.dialledAt < LONGEST_PROBING_MS;
+        if (!seemsDown || !this.canProbe || this.isClosed)
+            return this.dial();
+        void this.probe().then((outcome) => {
+            if (outcome !== "failed")
+                return this.dial();
+            this.place = this.nextPlace;
+            setTimeout(() => this.dialUnlessDown(), RECONNECT_MS);
+        });
+    }
+    probeWhileHanging(now, socket) {
+        const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
+        if (!isHanging() || this.linkSilentSince === undefined || this.handshakeMs === undefined)
+            return;
+        const hangsAfter = this.dialledAt + Math.max(PROBE_MS, 2 * this.handshakeMs) * 2 ** Math.max(0, this.redials - 1);
+        if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs()))
+            return;
+        this.probedAt = now;
+        const onAnswer = () => {
+            if (!isHanging())
+                return;
+            [this.redials, this.linkSilentSince] = [this.redials + 1, performance.now()];
+            this.timeHandshake(now);
+            this.dial();
+        };
+        void this.probe().then((outcome) => outcome === "answered" && onAnswer());
+    }
+    probePauseMs() {
+        const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
+        const grown = PROBE_MS * 2 ** Math.max(0, (silentMs - QUICK_PROBING_MS) / PROBE_DOUBLING_MS);
+        return Math.min(Math.max(grown, 2 * (this.handshakeMs ?? 0)), LONGEST_PROBE_MS);
+    }
+    async probe() {
+        const signal = AbortSignal.timeout(Math.max(PROBE_LIFE_MS, Math.floor(2 * this.probePauseMs())));
+        try {
+            await fetch(this.urls[this.place].replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+            return "answered";
+        }
+        catch {
+            return signal.aborted ? "silent" : "failed";
+        }
+    }
+}
 export class Session {
     token;
     handlers;
@@ -170,34 +381,18 @@ export class Session {
     live;
     carriesOn;
     pieces = [];
-    probedAt = 0;
-    redials = 0;
-    canProbe = false;
-    failures = [];
+    stations;
     position;
     standing;
     keptBytes;
     term = 0;
     closed = false;
-    socket;
-    urls;
-    station = 0;
-    spare;
-    sparedAt = -Infinity;
-    cutOffSince;
-    isStationRefused = false;
-    connectedAt = 0;
     uplink = new Uplink(0);
     stuckOutputBytes = 0;
     parts = [];
     sent = 0;
     sentBytes = 0;
     window = 0;
-    heardAt = 0;
-    stage = "opening";
-    allowedSilence = REFUSE_MS;
-    allowedOpening = REFUSE_MS;
-    silentAt = -Infinity;
     remindedAt = 0;
     awaitsMessage = false;
     waitingSince = performance.now();
@@ -215,14 +410,13 @@ export class Session {
         this.handlers = handlers;
         this.options = options;
         options.tracks?.forEach(checkedTrack);
-        this.carriesOn = Boolean(position ?? options.afresh);
-        this.urls = [url].flat();
-        if (this.urls.length === 0)
-            throw new RangeError("a session needs at least one address");
-        for (const each of this.urls.slice(1)) {
-            if (!/^(ws|http)s?:$/.test(new URL(each).protocol))
-                throw new TypeError(`${each} is not a WebSocket's address`);
-        }
+        this.carriesOn = Boolean(position);
+        this.stations = new Stations([url].flat(), {
+            opened: () => this.open(),
+            message: (data) => this.onMessage(data),
+            ended: () => this.onEnded(),
+            left: (since) => this.onLeft(since),
+        });
         this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
         this.position.unacknowledged = checkedInputs(this.position);
         this.takeToken(token);
@@ -234,7 +428,7 @@ export class Session {
         if (unserved < 2 * REFUSE_MS)
             this.beginWait(performance.now() - (position?.unservedMs ?? 0));
         this.watchdog = setInterval(() => this.watch(), WATCH_MS);
-        this.connect();
+        this.stations.dial();
     }
     send(payload) {
         if (this.closed)
@@ -249,7 +443,7 @@ export class Session {
     sendLive(payload, options) {
         if (this.closed)
             throw new Error("the session is closed");
-        const ticket = (this.live ??= new LiveInputs(this.handlers, this.carriesOn)).add([payload].flat().map(checkedCopy), options);
+        const ticket = (this.live ??= new LiveInputs(this.handlers, () => this.carriesOn)).add([payload].flat().map(checkedCopy), options);
         this.pump();
         return ticket;
     }
@@ -266,9 +460,9 @@ export class Session {
     }
     close() {
         this.closed = true;
+        this.stations.close();
         this.excuseAbsence(performance.now());
         clearInterval(this.watchdog);
-        this.hangUp();
         while (this.keepLive(Infinity, () => true))
             ;
         const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
@@ -283,6 +477,12 @@ export class Session {
         if (holder !== undefined && holder !== owner)
             throw new TypeError(`the token is for ${holder}, and the position for ${owner}`);
         this.token = token;
+    }
+    get socket() {
+        return this.stations.socket;
+    }
+    get isServed() {
+        return this.stations.stage !== "opening";
     }
     get isAfresh() {
         return this.options.afresh === true && !this.position.served && this.pending === 0;
@@ -303,32 +503,14 @@ export class Session {
         const now = performance.now();
         this.excuseAbsence(now);
         this.pump();
-        if (this.socket && now - this.heardAt >= REFUSE_MS)
+        this.stations.watch(now, Boolean(this.live ?? this.options.tracks?.length));
+        if (this.isServed && now - this.stations.heardAt >= REFUSE_MS)
             this.onSilence(now);
-        if (this.socket && this.urls.length > 1)
-            this.watchStation(now);
-        if (this.socket && (this.live || this.options.tracks?.length))
-            this.probeWhileHanging(now, this.socket);
         if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
             [this.isRefused, this.awaited] = [true, 0];
             const message = "the terminal was lost, and the session has not served this client since";
             this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
         }
-    }
-    probeWhileHanging(now, socket) {
-        const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
-        const hangsAfter = this.connectedAt + PROBE_MS * 2 ** Math.max(0, this.redials - 1);
-        if (!isHanging() || now < Math.max(hangsAfter, this.probedAt + PROBE_MS))
-            return;
-        this.probedAt = now;
-        const onAnswer = () => {
-            if (!isHanging())
-                return;
-            this.redials++;
-            this.hangUp();
-            this.connect();
-        };
-        void probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
     }
     excuseAbsence(now) {
         const absence = now - this.watchedAt;
@@ -337,67 +519,16 @@ export class Session {
             return;
         this.mayExcuse = false;
         const later = (time) => Math.min(time + absence, now);
-        [this.heardAt, this.waitingSince] = [later(this.heardAt), later(this.waitingSince)];
-        if (this.cutOffSince !== undefined)
-            this.cutOffSince = later(this.cutOffSince);
+        this.stations.excuse(later);
+        this.waitingSince = later(this.waitingSince);
         if (this.unservedSince !== undefined)
             this.unservedSince = later(this.unservedSince);
-        if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0) {
-            this.hangUp();
-            this.connect();
-        }
-    }
-    isStationSilent(now) {
-        return now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
-    }
-    doubtsStation(now) {
-        return this.isStationSilent(now) || this.isStationRefused || this.cutOffSince !== undefined;
-    }
-    watchStation(now) {
-        if (!this.doubtsStation(now))
-            return this.dropSpare();
-        if (now - this.sparedAt < TURN_MS)
-            return;
-        this.dropSpare();
-        const next = (this.station + 1) % this.urls.length;
-        const spare = new WebSocket(this.urls[next]);
-        [this.spare, this.sparedAt] = [spare, now];
-        spare.onerror = spare.onclose = () => this.dropSpare();
-        spare.onopen = () => {
-            if (!this.doubtsStation(performance.now()))
-                return this.dropSpare();
-            if (this.isStationSilent(performance.now()))
-                this.allowLongerSilence();
-            this.spare = undefined;
-            this.leaveStation();
-            this.adopt(spare, now);
-            this.open();
-            this.handlers.disconnected?.();
-        };
-    }
-    dropSpare() {
-        discard(this.spare);
-        this.spare = undefined;
-    }
-    onAlive(unansweredMs) {
-        this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
-        if (this.stage !== "opening" && !this.doubtsStation(performance.now()))
-            this.sparedAt = -Infinity;
+        if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0)
+            this.stations.dial();
     }
     onSilence(now) {
-        this.silentAt = now;
-        if (this.stage === "opening") {
-            if (now - this.heardAt < this.allowedOpening)
-                return;
-            this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
-            return this.reconnect();
-        }
-        if (now - this.heardAt >= this.allowedSilence) {
-            this.allowLongerSilence();
-            return this.reconnect();
-        }
         if (!this.isRefused && this.unservedSince === undefined) {
-            this.beginWaitAtSilence();
+            this.beginWaitAtSilence(this.stations.unansweredSince);
             this.awaitsMessage = true;
         }
         this.remind(now, REFUSE_MS);
@@ -408,26 +539,24 @@ export class Session {
         this.remindedAt = now;
         this.control({ type: "confirm", through: this.position.outputs });
     }
-    allowLongerSilence() {
-        if (this.stage !== "served")
-            return;
-        this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
-        this.silentAt = performance.now();
-    }
-    onHeard() {
-        [this.heardAt, this.allowedOpening, this.mayExcuse] = [performance.now(), REFUSE_MS, true];
-        this.failures[this.station] = 0;
-        if (this.heardAt - this.silentAt >= STEADY_MS)
-            this.allowedSilence = REFUSE_MS;
+    onMessage(data) {
+        this.stations.onHeard(this.parts.length > 0);
+        this.mayExcuse = true;
         if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
             this.unservedSince = undefined;
             if (this.isRefused)
                 this.onService();
         }
         this.awaitsMessage = false;
+        if (this.closed)
+            return;
+        if (typeof data === "string")
+            this.onControl(JSON.parse(data));
+        else
+            this.onOutput(data);
     }
-    beginWaitAtSilence() {
-        this.beginWait(Math.min(this.cutOffSince ?? this.heardAt, this.pending > 0 ? this.waitingSince : Infinity));
+    beginWaitAtSilence(since) {
+        this.beginWait(Math.min(since, this.pending > 0 ? this.waitingSince : Infinity));
     }
     beginWait(since) {
         [this.unservedSince, this.awaited] = [since, this.position.acknowledged + this.pending];
@@ -438,27 +567,6 @@ export class Session {
         this.isRefused = false;
         this.handlers.serving?.();
     }
-    connect() {
-        if (!this.closed)
-            this.adopt(new WebSocket(this.urls[this.station]), performance.now());
-    }
-    connectUnlessDown() {
-        const seemsDown = (this.failures[this.station] ?? 0) >= MOST_FAILURES && performance.now() - this.connectedAt < LONGEST_PROBING_MS;
-        if (!seemsDown || !this.canProbe || this.closed)
-            return this.connect();
-        void probe(this.urls[this.station]).then((outcome) => {
-            if (outcome !== "failed")
-                return this.connect();
-            this.station = (this.station + 1) % this.urls.length;
-            setTimeout(() => this.connectUnlessDown(), RECONNECT_MS);
-        });
-    }
-    onFirstMoved() {
-        this.stage = "served";
-        if (this.canProbe || !("location" in globalThis))
-            return;
-        void probe(this.urls[this.station]).then((outcome) => (this.canProbe ||= outcome === "answered"));
-    }
     open() {
         const { served, acknowledged, outputs, digest, seal } = this.position;
         const resume = served ? { acknowledged, outputs, digest, seal } : null;
@@ -466,49 +574,21 @@ export class Session {
         const [afresh, { tracks }] = [this.isAfresh, this.options];
         this.control({ type: "open", token: this.token, resume, afresh, tracks, output_parts: true, confirms: true });
     }
-    adopt(socket, dialledAt) {
-        [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
-        socket.binaryType = "arraybuffer";
-        socket.onopen = () => this.open();
-        socket.onmessage = ({ data }) => {
-            this.onHeard();
-            if (this.socket !== socket)
-                return;
-            if (typeof data === "string")
-                this.onControl(JSON.parse(data));
-            else
-                this.onOutput(data);
-        };
-        socket.onerror = socket.onclose = () => {
-            this.failures[this.station] = (this.failures[this.station] ?? 0) + 1;
-            this.reconnect();
-        };
-    }
-    hangUp() {
-        discard(this.socket);
-        this.dropSpare();
-        this.socket = this.cutOffSince = this.standing = undefined;
-        [this.parts, this.pieces] = [[], []];
+    onEnded() {
+        [this.standing, this.parts, this.pieces] = [undefined, [], []];
         this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
-        [this.stage, this.awaitsMessage, this.awaitsReopened, this.isStationRefused] = ["opening", false, false, false];
+        this.awaitsMessage = this.awaitsReopened = false;
     }
-    leaveStation() {
+    onLeft(unansweredSince) {
         if (this.unservedSince === undefined)
-            this.beginWaitAtSilence();
-        this.hangUp();
-        [this.station, this.redials] = [(this.station + 1) % this.urls.length, 0];
-    }
-    reconnect() {
-        const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
-        this.leaveStation();
-        setTimeout(() => this.connectUnlessDown(), pause);
+            this.beginWaitAtSilence(unansweredSince);
         this.handlers.disconnected?.();
     }
     onControl(message) {
         switch (message.type) {
             case "opened":
                 this.window = message.window;
-                this.uplink = new Uplink(performance.now() - this.connectedAt);
+                this.uplink = new Uplink(performance.now() - this.stations.dialledAt);
                 this.confirm();
                 this.pump();
                 this.setCongested(false);
@@ -523,9 +603,7 @@ export class Session {
                 this.takeStanding();
                 if (this.closed)
                     return;
-                this.isStationRefused = false;
-                if (this.stage === "opening")
-                    this.onFirstMoved();
+                this.stations.onMoved();
                 this.pump();
                 if (message.term > this.term) {
                     this.term = message.term;
@@ -543,21 +621,21 @@ export class Session {
             case "settled":
                 return this.onSettled(message.first, message.last);
             case "alive":
-                return this.onAlive(message.unanswered_ms ?? 0);
+                return this.stations.onAlive(message.unanswered_ms ?? 0);
             case "congested":
                 return this.setCongested(message.congested);
             case "refused":
                 if (!message.can_reopen)
                     this.close();
                 [this.isRefused, this.awaitsReopened, this.unservedSince] = [true, true, undefined];
-                this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
+                this.stations.isRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
                 return this.handlers.refused?.(message);
             case "reopened":
-                this.isStationRefused = this.awaitsReopened = false;
+                this.stations.isRefused = this.awaitsReopened = false;
                 return this.onService();
             case "error":
                 if (message.code === "unavailable")
-                    return this.reconnect();
+                    return this.stations.leave();
                 this.close();
                 return this.handlers.failed?.(message.code, message.message);
         }
@@ -568,6 +646,7 @@ export class Session {
         const { acknowledged, outputs, digest, missed } = this.standing;
         this.standing = undefined;
         Object.assign(this.position, { acknowledged, outputs, digest });
+        this.carriesOn ||= acknowledged > 0;
         this.handlers.joinedAfresh?.({ acknowledged, outputs, missed });
     }
     onPending(input) {
@@ -615,7 +694,7 @@ export class Session {
             return this.remind(performance.now(), PART_CONFIRM_MS);
         }
         const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
-        this.stage = "delivering";
+        this.stations.stage = "delivering";
         this.position.outputs = Number(head.getBigUint64(0));
         this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
         if (!this.confirming) {
@@ -629,7 +708,7 @@ export class Session {
         const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
         this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + 16 + payload.length : 0;
         if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES)
-            this.reconnect();
+            this.stations.leave();
     }
     onPiece(head, piece) {
         const [number, track, isLast] = [Number(head.getBigUint64(8)), head.getUint8(16), head.getUint8(17) === 1];
@@ -652,19 +731,19 @@ export class Session {
             return;
         const now = performance.now();
         const isStalled = this.pending > 0 && now - this.waitingSince > STALLED_MS;
-        const isServed = this.stage !== "opening" && !this.isRefused && !this.isCongested && !isStalled;
+        const isServed = this.isServed && !this.isRefused && !this.isCongested && !isStalled;
         while (this.keepLive(now, (pacing) => isServed && isIdle && pacing.hasRoom(now)))
             isIdle = this.sendKept();
     }
     sendKept() {
-        const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
+        const window = Math.min(this.window, this.isServed ? this.uplink.limit() : OPENING_WINDOW);
         while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
             const payload = this.position.unacknowledged[this.sent];
             if ((this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES)
                 return false;
             if (!payload)
                 return true;
-            if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW)
+            if (!this.isServed && this.sentBytes + cost([payload]) > OPENING_WINDOW)
                 return false;
             const frame = new Uint8Array(8 + payload.length);
             new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
@@ -685,16 +764,6 @@ export function holderOf(token) {
 export function tokenBytes(token) {
     const digits = /statite1\.((?:[\w-]{4})*)/.exec(token)?.[1] ?? "";
     return atob(digits.replace(/-/g, "+").replace(/_/g, "/"));
-}
-async function probe(url) {
-    const signal = AbortSignal.timeout(PROBE_LIFE_MS);
-    try {
-        await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
-        return "answered";
-    }
-    catch {
-        return signal.aborted ? "silent" : "failed";
-    }
 }
 function discard(socket) {
     if (!socket)

@@ -248,19 +248,12 @@ impl AdminWorker {
             Call::Feed { topic, session, after } => {
                 Reply::Feed(self.telemetry.feed.page(topic, session, after))
             }
-<<<<<<< HEAD
             Call::HasBundle(hash) => {
                 let bundle = bundles::read_whole(bundles, &hash)?;
                 // An operator asks this before it reserves room for a session.
                 Reply::HasBundle(bundle.inspect(|it| bundles::report_assets(&self.mailbox, it)).is_some())
             }
-            Call::CheckParts { bundle, parts } => {
-                // A host that has them in memory repairs its disk from there.
-                let program = Program::in_memory(bundle, self.engine);
-=======
-            Call::HasBundle(hash) => Reply::HasBundle(bundles::read_whole(bundles, &hash)?.is_some()),
             Call::CheckParts(parts) => {
->>>>>>> main
                 let is_damaged = |part: &&[u8; 32]| bundles::read_file(bundles, part).is_none();
                 // All are read, so that the store knows of each one that is to be replaced.
                 Reply::HasBundle(parts.iter().filter(is_damaged).count() == 0)
