@@ -19,3 +19,4 @@ While the budget was used up, a call on a dead connection was not repeated for u
 ## A lower limit
 With the soft limit raised, the case still showed over 1,000 threads and files on one host after 210 s, and twice in CI its bystander was refused. Why was not traced.
 The limit is now 256, beyond which a call keeps two requests. [The options](../one-transport.md#requests-to-a-silent-service) say why it is not two always.
+In one run of the case the most on any host were 379 files and 419 threads, and the bystander was never refused. That is over 256 because each session that moves to a full host may open two more.

@@ -26,6 +26,17 @@ Found by the tester of apps and SDKs. A command had an acknowledged `quit` left 
 When the next line fails, only the program's own grammar says whether any other could succeed. Going back a line would lose an acknowledged input wherever the mistake was in the second, and staying is this bug, which loses nothing.
 The solver is its publishers' build, so it cannot be changed to survive the error. This form is therefore a limit of the fault model.
 
+**Looked at again, by another model, which built nothing.** Each way out that needs no operator breaks another promise:
+
+| Option | What breaks |
+|---|---|
+| Go back over earlier lines that printed nothing | `(declare-const …)` prints nothing either, so a later typo would take acknowledged declarations with it |
+| Acknowledge a line only once the program has printed something | A client that waits for each acknowledgement never sends the second line |
+| Try likely endings on a duplicate before taking a line | That is the program's grammar, which a host does not have |
+| Start the program afresh after it exits | Everything that it was told is lost |
+
+The same holds for what is left of [H7](h7-command-wedged.md).
+
 **A remedy, not built:** give the operator a way back: `session restore --before-input N`, or `--before ENTRY`, from a save whose log reaches that far. The script would then need that step. At least, list it in commands.md and H7, and advise one whole statement for each input.
 
 Found by the tester of apps and SDKs.
