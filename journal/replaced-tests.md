@@ -413,3 +413,7 @@ No other model has checked these two yet.
 
 `a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).
 `…_is_held_to_its_floor_and_catches_up_once_it_does` has the same link. It demands 750 to 950 inputs a second of a client that offers 500, so it fails without the floor and without the pacer. Its limit on catching up is unchanged, but the backlog is by then smaller. No other model has checked it yet.
+
+## The limit on waiting inputs
+
+`waiting_inputs_first_congest_their_client_and_then_are_dropped` demanded that inputs be dropped from exactly 2 MiB on. It now demands exactly 3 MiB, which leaves room for [the larger window](bugs/t2744-window-caps-a-stream.md) after a client is asked to wait. No other model has checked it yet.

@@ -343,7 +343,7 @@ fn waiting_inputs_first_congest_their_client_and_then_are_dropped() {
         let event = it.connections.pop().unwrap();
         it.connections.put_back(event);
         assert!(!it.is_congested() && it.takes(LENGTH) && it.is_congested());
-        assert!((0..15).all(|_| it.takes(LENGTH)) && !it.takes(0));
+        assert!((0..31).all(|_| it.takes(LENGTH)) && !it.takes(0));
         while it.connections.pop().is_some() {}
     }
     assert!(it.takes(MAX_PAYLOAD) && !it.takes(MAX_PAYLOAD + 1));
