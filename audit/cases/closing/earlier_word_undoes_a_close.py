@@ -7,7 +7,7 @@ import json
 import re
 import shutil
 
-from harness import Cluster, apps, case, demand, expected_to_fail, need, say, sky_of, wait, wait_for
+from harness import Cluster, apps, case, demand, need, say, sky_of, wait, wait_for
 
 CREW, OVERHEAD, SETS_S = (0, 1, 2), 3, 30
 FLAG = "--disks-are-current"
@@ -58,7 +58,6 @@ def wake_after_the_close(needs_a_word):
 
 
 @case("R3300", seconds=45)
-@expected_to_fail("the closed session serves again")
 def after_a_recovery_on_an_operators_word():
     wake_after_the_close(needs_a_word=True)
 

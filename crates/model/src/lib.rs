@@ -10,6 +10,7 @@
 //! [`objections`] has what hosts and clients still ensure when the stations have forgotten.
 //! [`replicas`] has how stations catch up and are refilled. It asks which faults of their disks can hide a rollback.
 //! [`witnesses`] has the stations that must have kept running if a recovery has seen a bad disk.
+//! [`words`] has how long an operator's word stands for a record that a station has lost.
 //! [`calls`] has the claims by which a service that ignores keys gets a call at most once.
 //! [`seeding`] has the check of the whole state, which keeps a flipped bit from reaching every copy.
 //! [`versions`] has the rule by which a session takes up a new version of the protocol.
@@ -33,6 +34,7 @@ pub mod seeding;
 pub mod versions;
 pub mod vouching;
 pub mod witnesses;
+pub mod words;
 
 use std::fmt::{self, Debug};
 use std::hash::Hash;

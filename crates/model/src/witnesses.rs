@@ -29,6 +29,8 @@ pub enum Flaw {
     RefusedRefillMakesAWitness,
     /// A source that was paused without knowing it still has its lease.
     RefillWithoutEcho,
+    /// The log that a failed forced close deleted may have been the second copy of a commit (T3060).
+    AnyTombstoneIsSound,
 }
 
 /// How often each thing may happen.
@@ -39,6 +41,8 @@ pub struct Bounds {
     pub power_cuts: u8,
     pub empty_hosts: u8,
     pub damaged_hosts: u8,
+    /// A forced close reaches one voter and nobody else.
+    pub failed_closes: u8,
     pub station_restarts: u8,
     pub old_stations: u8,
     /// A turn is shown on one station's word.
@@ -56,6 +60,7 @@ pub enum Step {
     PutBackHost,
     EmptyHost(usize),
     DamageHost(usize),
+    FailToClose(usize),
     Reform,
     Grant,
     Confirm { without: Option<usize> },
@@ -86,6 +91,8 @@ struct Disk {
     is_empty: bool,
     /// The log keeps its length, but cannot be read to its end.
     is_damaged: bool,
+    /// The log has been deleted, and `log` only says where it ended.
+    is_tombstone: bool,
     /// Its crew comes from a recovery that saw a bad disk, and has not been confirmed.
     has_seen_bad_disk: bool,
 }
@@ -128,6 +135,8 @@ pub struct World {
     /// Hosts are alike, so it is always host 0's.
     host_backup: Option<Disk>,
     has_put_back_host: bool,
+    /// A recovery has gone on from less than a tombstone's log had. No rule reads this.
+    has_lacked_a_deleted_log: bool,
     stations: [Station; 2],
     station_backups: [Option<Station>; 2],
     last_generation: u8,
@@ -152,6 +161,10 @@ impl World {
                 self.shown |= self.source.log.turns;
             }
             Step::Fill(host) => self.hosts[host] = require(!is_down).map(|()| self.source)?,
+            Step::FailToClose(host) => {
+                spend(&mut self.left.failed_closes)?;
+                self.hosts[host].is_tombstone = true;
+            }
             Step::CutPower => {
                 require(!is_down).and(spend(&mut self.left.power_cuts))?;
                 (self.phase, self.source) = (Phase::Down, Disk::default());
@@ -228,14 +241,22 @@ impl World {
     /// It carries on from the best log that can be read, if it has to do without at most one disk.
     fn reform(&mut self, flaw: Option<Flaw>) -> Option<()> {
         let disks = self.hosts;
-        let readable = (0..3).filter(|&it| !disks[it].is_empty && !disks[it].is_damaged);
+        let readable =
+            (0..3).filter(|&it| !disks[it].is_empty && !disks[it].is_damaged && !disks[it].is_tombstone);
         let best = readable.max_by_key(|&it| (disks[it].log.rank(), disks[it].has_seen_bad_disk))?;
         let empty = disks.iter().filter(|it| it.is_empty).count();
         let passed_over = disks.iter().filter(|it| it.log.rank() > disks[best].log.rank()).count();
         require(empty + passed_over <= 1)?;
+        let is_excused = |it: &Disk| match flaw {
+            Some(Flaw::DamageIsNoBadDisk) => it.is_damaged,
+            Some(Flaw::AnyTombstoneIsSound) => it.is_tombstone,
+            _ => false,
+        };
         let has_seen_bad_disk = empty > 0
-            || (passed_over > 0 && flaw != Some(Flaw::DamageIsNoBadDisk))
+            || disks.iter().any(|it| it.log.rank() > disks[best].log.rank() && !is_excused(it))
             || (self.inherits_bad_disk() && flaw != Some(Flaw::BadDiskIsNotStored));
+        self.has_lacked_a_deleted_log |=
+            disks.iter().any(|it| it.is_tombstone && it.log.rank() > disks[best].log.rank());
         self.source = Disk { has_seen_bad_disk, ..disks[best] };
         (self.hosts[best], self.phase) = (self.source, Phase::Reformed);
         Some(())
@@ -287,7 +308,9 @@ impl Model for WitnessesModel {
             steps.extend([Commit { without }, Confirm { without }]);
         }
         steps.extend([None, Some(0), Some(1)].map(|without| Show { without }));
-        steps.extend((0..3).flat_map(|host| [Fill(host), EmptyHost(host), DamageHost(host)]));
+        steps.extend(
+            (0..3).flat_map(|host| [Fill(host), EmptyHost(host), DamageHost(host), FailToClose(host)]),
+        );
         for station in 0..2 {
             let own = [LateGrant, Refill, RestartStation, BackUpStation, PutBackStation, PausedSourceRefills];
             steps.extend(own.map(|step| step(station)));
@@ -306,8 +329,9 @@ impl Model for WitnessesModel {
             }),
             Property::<Self>::always(NO_NEEDLESS_WAIT, |model, world| {
                 let (left, all) = (world.left, model.bounds);
-                let has_bad_disk =
-                    (left.empty_hosts, left.damaged_hosts) != (all.empty_hosts, all.damaged_hosts);
+                let has_bad_disk = (left.empty_hosts, left.damaged_hosts)
+                    != (all.empty_hosts, all.damaged_hosts)
+                    || world.has_lacked_a_deleted_log;
                 let has_restarted =
                     (left.station_restarts, left.old_stations) != (all.station_restarts, all.old_stations);
                 !world.lacks_witnesses(model.flaw) || (has_bad_disk && has_restarted)

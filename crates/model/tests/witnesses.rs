@@ -6,6 +6,7 @@ const BOUNDS: Bounds = Bounds {
     power_cuts: 1,
     empty_hosts: 1,
     damaged_hosts: 0,
+    failed_closes: 0,
     station_restarts: 0,
     old_stations: 1,
     late_stations: 1,
@@ -33,6 +34,11 @@ fn a_lagging_disk_and_an_old_one_pass_for_current_unless_every_station_is_a_witn
 #[test]
 fn a_log_that_is_passed_over_as_damaged_is_as_bad_as_none() {
     needs_rules(Bounds { empty_hosts: 0, damaged_hosts: 1, ..BOUNDS }, &[Flaw::DamageIsNoBadDisk]);
+}
+
+#[test]
+fn a_tombstone_is_a_sound_disk_only_beside_a_log_that_is_no_shorter_than_its_own_was() {
+    needs_rules(Bounds { empty_hosts: 0, failed_closes: 1, ..BOUNDS }, &[Flaw::AnyTombstoneIsSound]);
 }
 
 #[test]

@@ -31,9 +31,10 @@ pub(super) struct Confirmation {
     marks: Marks,
     unread: Vec<StationId>,
     awaited_grants: Vec<StationId>,
-    /// An operator has said that the crew's disks are current, or the log shows that no turn, effect or call can have
-    /// followed it.
+    /// The log shows that no turn, effect or call can have followed it.
     needs_no_mark: bool,
+    /// An operator has said so.
+    are_disks_current: bool,
     /// This source or an earlier one has confirmed the disks, and only the ledger has yet to say so.
     is_crew_confirmed: bool,
     /// As of the last look. No confirmation makes up for that, and a grant would end the stations' doubt.
@@ -94,6 +95,7 @@ impl Confirmation {
             unread: Vec::new(),
             awaited_grants: Vec::new(),
             needs_no_mark: is_final && !may_send_more,
+            are_disks_current: false,
             is_crew_confirmed: crew.is_confirmed(),
             may_have_ended: false,
             needs_witnesses: crew.short_of_a_disk > crew.confirmed,
@@ -148,6 +150,8 @@ impl Confirmation {
         if crew.confirmed >= self.reformed {
             (self.rank, self.is_crew_confirmed) = (crew.rank(), true);
             self.keeps_lost_effects = true;
+            self.was_waived |= crew.loss_accepted >= self.reformed;
+            self.may_lack_claims |= self.was_waived;
         }
     }
 
@@ -169,6 +173,11 @@ impl Confirmation {
             self.marks = Marks::Unwitnessed(stations.restarted());
         }
         self.may_have_ended = stations.may_have_forgotten_an_end();
+        // An operator's word says nothing of a close that came after it.
+        if self.may_have_ended && !stations.is_any_vouched_for() {
+            (self.are_disks_current, self.waiver) = (false, None);
+            self.is_concluded &= self.marks_agree();
+        }
         self.keeps_lost_effects |= stations.is_shut_out;
         // Only a session that has been raised records any, so this one's disks may be from before that.
         let recorded = stations.recorded_lasting();
@@ -220,6 +229,7 @@ impl Confirmation {
             Marks::Held => true,
             Marks::Missing | Marks::Unwitnessed(_) => {
                 self.needs_no_mark
+                    || self.are_disks_current
                     || self.waiver.is_some()
                     || (self.is_crew_confirmed && !self.may_have_ended)
             }
@@ -236,7 +246,7 @@ impl Confirmation {
             ));
         }
         self.check_all_are_read()?;
-        self.needs_no_mark = true;
+        self.are_disks_current = true;
         Ok(())
     }
 

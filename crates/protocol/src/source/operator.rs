@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Source;
-use super::confirmation::Confirmation;
 use super::life_cycle::LifeCycle;
 use super::pipeline::Pipeline;
 use crate::member::Member;
@@ -71,7 +70,11 @@ impl Source {
         }
         let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
         let accepts_loss = resume.accept_loss && pipeline.life_cycle.is_confirmed();
+        let is_waiver = pipeline.life_cycle.confirmation.is_some() && resume.accept_loss;
         pipeline.life_cycle.resume(resume)?;
+        if is_waiver {
+            self.stations.vouch();
+        }
         self.accepts_loss |= accepts_loss;
         Ok(())
     }
@@ -227,7 +230,8 @@ impl Source {
             self.stations.vouch();
         }
         let pipeline = self.pipeline.as_mut().ok_or(STILL_LOADING)?;
-        pipeline.life_cycle.confirmation.as_mut().map_or(Ok(()), Confirmation::seed_mark)
+        let Some(confirmation) = &mut pipeline.life_cycle.confirmation else { return Ok(()) };
+        confirmation.seed_mark().map(|()| self.stations.vouch())
     }
 
     pub fn show_loss(&mut self, mark: Rank) -> Result<(), String> {

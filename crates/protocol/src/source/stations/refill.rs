@@ -35,6 +35,16 @@ impl Stations {
         self.links.values_mut().for_each(|it| it.vouched_in = Some(it.start));
     }
 
+    /// Whether some station has kept running since such a word, and so has any later close.
+    pub fn is_any_vouched_for(&self) -> bool {
+        self.links.values().any(|it| it.vouched_in == Some(it.start))
+    }
+
+    /// Whether this station's last answer is from before another was found in doubt. It may have lost its record meanwhile.
+    pub(super) fn is_outdated(&self, link: &StationLink) -> bool {
+        self.links.values().any(|it| it.is_in_doubt && it.needs_refill_since > link.answered_at)
+    }
+
     /// Whether another station's refill waits for an answer from this one.
     pub(super) fn holds_up_a_refill(&self, link: &StationLink) -> bool {
         self.links

@@ -113,3 +113,50 @@ fn a_source_out_of_range_does_not_wait_for_a_service_that_it_cannot_ask() {
         [false, false, false, true]
     );
 }
+
+fn restart(site: &mut Site, now: u64, number: u32, start: u64, record: StationRecord) {
+    let report = StationReport { record, start: StartId(start), is_in_doubt: true, ..<_>::default() };
+    site.stations.on_answer(&site.host.at(ms(now), spec().id()), id(number), report, None, &Facts::default());
+}
+
+fn asks_for_a_grant(site: &mut Site, now: u64) -> bool {
+    site.review(now, false);
+    site.actions().iter().any(|action| {
+        matches!(action, Action::SendToStation { message, .. } if matches!(message.request, HostRequest::Grant { .. }))
+    })
+}
+
+fn with_both_listed() -> StationRecord {
+    StationRecord { stations: [1, 2].into(), ..noted(5) }
+}
+
+/// R3300.
+#[test]
+fn an_operators_word_stands_for_a_lost_record_only_until_every_station_has_restarted() {
+    let words: [fn(&mut Confirmation) -> Result<(), String>; 2] =
+        [Confirmation::seed_mark, |it| it.waive(crate::wire::Resume { accept_loss: true, ..<_>::default() })];
+    for word in words {
+        let mut site = Site::unopposed([with_both_listed(), StationRecord::default()]);
+        assert!(!asks_for_a_grant(&mut site, 1000));
+        word(&mut site.confirmation).unwrap();
+        site.stations.vouch();
+        let asks = [(2000, [0, 0]), (3000, [0, 1]), (4000, [1, 1])].map(|(now, starts)| {
+            restart(&mut site, now, 1, starts[0], with_both_listed());
+            restart(&mut site, now, 2, starts[1], StationRecord::default());
+            asks_for_a_grant(&mut site, now)
+        });
+        assert_eq!(asks, [true, true, false]);
+    }
+}
+
+#[test]
+fn no_grant_ends_a_stations_doubt_until_the_other_has_answered_since() {
+    for (other, expected) in [(with_both_listed(), true), (StationRecord::default(), false)] {
+        let mut site = Site::unopposed([with_both_listed(), with_both_listed()]);
+        restart(&mut site, 1000, 1, 1, with_both_listed());
+        assert!(!asks_for_a_grant(&mut site, 1000));
+        restart(&mut site, 2000, 2, 1, other);
+        restart(&mut site, 2000, 1, 1, with_both_listed());
+        assert_eq!(asks_for_a_grant(&mut site, 2000), expected);
+    }
+}
