@@ -32,6 +32,7 @@ impl Stations {
 
     /// Takes that operator's word, which lasts until the stations restart.
     pub fn vouch(&mut self) {
+        self.has_early_word = self.links.is_empty();
         self.links.values_mut().for_each(|it| it.vouched_in = Some(it.start));
     }
 
