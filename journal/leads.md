@@ -55,7 +55,6 @@ With a load average of over 100 on 32 cores, three tests in `fleet`, two in `lab
 - journal/simulator-excuses.md lists seeds that were not traced, and rules whose mutants still survive.
 - `.ci/run planted` checks only that the patches apply. `planted/run` was not run on the four that were remade.
 - A log with `Note::Final` is confirmed with no operator after every station has lost its record. It could lack a later `Note::Rejected`, and call that effect again.
-- A grant ends a station's doubt. A crew that was confirmed out of range can ask an old disk for one without an operator's word.
 - A source that has not heard of a revocation can have that station record a rejection after another source has made up for it.
 - `revoke station` that fails after marking its station leaves the mark. Only finishing it, or deleting the `.leaving` file while the station is stopped, removes that. `status` does not show it.
 - The model no longer shows that `Site::follow_list` needs to copy again after a revocation. The rule may be redundant.
