@@ -32,6 +32,18 @@ Between checks an entry has no more bytes, and a batch costs a few comparisons.
 ## Wrong guess
 Passing a check looked like a fresh start for every copy's list of loads. But a wrong source and the member that it has seeded both pass. They would then have outvoted the one right copy, which fails. So only the check that the *objector* has passed counts.
 
+## A check from a wrong source
+A check is committed before anybody compares. If the source's own copy was wrong, no right copy could ever replay it ([T3301](bugs/t3301-unread-bit-stops-a-session.md)). These options were reasoned, and only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Two followers that find the same digest outvote the source | One has usually just seeded the other. That is O2774, where the source alone is right |
+| The source tells members to pass over that entry | It is forgotten at a restart, and a save lacks it |
+| Followers report digests, and the source logs the majority's | No entry is ever wrong. But a check then waits for reports, and the majority may share one past |
+| **The source replays on its own base, and then voids the check in a crew entry** | Its base is the second witness. A crew entry needs no copy, and every member and save has it before replaying |
+
+Voiding chooses no winner. It asks again, since a new check follows, and no copy counts as having passed a void one.
+
 ## What the new entries stirred up
 They redraw every simulator seed. With an earlier form of the check, two fixed seeds met [O3200](bugs/o3200-former-crew-says-recovering-too-soon.md) and [T3201](bugs/t3201-slow-voter-replays-for-twenty-seconds.md). They pass now only because they were drawn again.
 

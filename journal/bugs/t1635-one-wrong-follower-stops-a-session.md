@@ -12,6 +12,7 @@ Partly fixed. **T1635: one flipped bit in a follower can stop a session until an
 **Fix.** A follower that has passed a [check of the whole state](../checking-seeded-copies.md) since the other two parted is outvoted by them, so the session goes on, and no client is refused during its second replay. A source reports `State::Diverged` with the voters that differ, even while it has no copy. `status` and `session show` name them, and the latter says how to carry on with either state. `the_operator_is_told_why_and_what_to_do` follows that advice.
 
 **Still open.** If the bit flips and reaches that follower's base *before* the check, and the source seeds the new voter, one copy differs from two that share a past. Hosts see the same as in R1680's `with_a_wrong_source`, where the one follower is right, so the session stops. That takes the flipped bit and a change of crew before any turn reads it.
+The fix of [T3301](t3301-unread-bit-stops-a-session.md) leaves two like forms with a bit in the source: it has reached the source's base, or the new voter, before the check. Those could be told apart where two right copies have separate pasts, but one of those two would have to lead while the wrong copy is the only hot one.
 
 Seed 274 without incidents met this at `ab9559fa`: the old source diverged as a follower, and the other copies had one donor. That is the story `no_client_is_refused_while_a_wrong_follower_replays_a_long_log`, which now passes.
 

@@ -4,7 +4,7 @@ Every turn in the log is right, and both followers have the right state. One fau
 """
 
 from dead_hosts_objection_stands import flip_a_bit, with_failing_memory
-from harness import apps, case, demand, expected_to_fail, say, wait, wait_for
+from harness import apps, case, demand, say, wait, wait_for
 
 # It writes the mark of files/flipped_memory.c, and echoes its inputs from another page.
 APP = f"""(module {apps.IMPORTS} (memory 37)
@@ -36,7 +36,6 @@ def replace_a_follower(flips):
 
 
 @case("T3301", seconds=25, cores=1)
-@expected_to_fail("a bit that no turn reads")
 def in_the_source():
     replace_a_follower(flips=True)
 

@@ -31,6 +31,7 @@ impl Roles {
             loss_accepted: Term(0),
             earlier_loss_accepted: Term(0),
             short_of_a_disk: Term(0),
+            checks_void_through: Default::default(),
             version: <_>::default(),
             stopped_at: Default::default(),
         });

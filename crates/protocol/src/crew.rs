@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use statite_sky::{HostId, SiteName, SkyTime};
 
-use crate::{MemberId, Position, ProtocolVersion, Seq, SessionId, Term, wire};
+use crate::{Index, MemberId, Position, ProtocolVersion, Seq, SessionId, Term, wire};
 
 /// Everything about a session that never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +84,9 @@ pub struct Crew {
     /// The latest recovery that had to do without a voter's disk, or that followed an unconfirmed one which had to.
     #[serde(default, with = "wire::since7")]
     pub short_of_a_disk: Term,
+    /// No replay compares the [checks](crate::StateCheck) up to this entry, since a copy with a wrong state logged one.
+    #[serde(default, with = "wire::since7")]
+    pub checks_void_through: Index,
 }
 
 impl Crew {
@@ -103,6 +106,7 @@ impl Crew {
             earlier_loss_accepted: Term(0),
             version: spec.first_version,
             short_of_a_disk: Term(0),
+            checks_void_through: Index(0),
         }
     }
 

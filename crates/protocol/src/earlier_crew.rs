@@ -40,6 +40,7 @@ impl From<EarlierCrew> for Crew {
             stopped_at: it.stopped_at,
             earlier_loss_accepted: it.loss_accepted,
             short_of_a_disk: Term(0),
+            checks_void_through: Default::default(),
             version: crate::ProtocolVersion::FIRST,
         }
     }

@@ -14,6 +14,9 @@ pub struct Provenance {
     /// Only for a copy that has diverged: where the last [check](crate::StateCheck) began that it had passed.
     #[serde(default, with = "crate::wire::since7")]
     passed_from: Index,
+    /// Likewise: it failed on a check, and on no turn.
+    #[serde(default, with = "crate::wire::since7")]
+    pub(crate) has_failed_check: bool,
 }
 
 /// The copy with this tag took the state as of this entry.
@@ -32,8 +35,14 @@ impl Provenance {
         }
     }
 
-    pub(crate) fn having_passed(&self, check: &crate::StateCheck) -> Self {
-        Self { passed_from: check.passed_from, ..self.clone() }
+    pub(crate) fn having_diverged(&self, passed_from: Index, has_failed_check: bool) -> Self {
+        Self { passed_from, has_failed_check, ..self.clone() }
+    }
+
+    /// For two that have diverged: whether no one fault can be in both.
+    pub(crate) fn is_separate_from(&self, other: &Self) -> bool {
+        let passed_from = self.passed_from.min(other.passed_from);
+        Self { passed_from, ..Self::default() }.is_outvoted_by(self, other)
     }
 
     /// Whether this state has all the past that the two have in common, so that no one fault can be in them and not in it.
@@ -102,6 +111,17 @@ mod tests {
             [9, 10, 11].map(|it| checked(it).is_outvoted_by(&a, &seeded(&a, 4, 10))),
             [false, false, true]
         );
+    }
+
+    #[test]
+    fn two_copies_are_separate_if_they_parted_before_a_check_that_both_have_passed() {
+        let [a, b, _] = founders();
+        assert!(a.is_separate_from(&b));
+        let are_separate = |(one, other)| {
+            let seeded = seeded(&a, 4, 10).having_diverged(Index(other), true);
+            a.having_diverged(Index(one), true).is_separate_from(&seeded)
+        };
+        assert_eq!([(10, 10), (11, 0), (11, 11)].map(are_separate), [false, false, true]);
     }
 
     #[test]

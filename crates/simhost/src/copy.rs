@@ -81,7 +81,9 @@ impl<A: App> LiveCopy<A> {
         let is_untouched = std::mem::take(&mut self.is_untouched);
         let report = match order {
             Order::Run(batch) => self.runner.run(number, batch, || true, measure),
-            Order::Replay { entries, .. } => self.runner.replay(number, entries.iter(), measure),
+            Order::Replay { entries, checks_void_through, .. } => {
+                self.runner.replay(number, checks_void_through, entries.iter(), measure)
+            }
             Order::DeltaSync { donor, by } => {
                 assert!(
                     is_untouched || by == Delta::Pages,

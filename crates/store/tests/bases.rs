@@ -175,6 +175,7 @@ fn a_tombstone_clears_away_only_the_bases_from_before_it() {
         loss_accepted: reformed,
         earlier_loss_accepted: reformed,
         short_of_a_disk: Term(0),
+        checks_void_through: Default::default(),
         version: <_>::default(),
         stopped_at: Default::default(),
     };

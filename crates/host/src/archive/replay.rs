@@ -6,8 +6,8 @@ use std::io::{BufRead, BufReader, Read};
 use bytes::Bytes;
 use statite_membrane::{Bindings, Bundle, Engine, LogLevel, PartHash, Program, SystemBindings, Wasm};
 use statite_protocol::{
-    BaseMetadata, BundleHash, Crew, Digest, Divergence, Entry, EntryKind, Failure, Machine, Note, Outcome,
-    Position, ProtocolVersion, Recording, Seq, SessionSpec, Suspension, Trusting, wire,
+    BaseMetadata, BundleHash, Crew, Digest, Divergence, Entry, EntryKind, Failure, Index, Machine, Note,
+    Outcome, Position, ProtocolVersion, Recording, Seq, SessionSpec, Suspension, Trusting, wire,
 };
 use statite_store::{BaseReader, Bundles};
 use statite_transfer::Base;
@@ -103,7 +103,12 @@ impl Archive {
                 if has_later_crew(entry) {
                     return Err(ArchiveError::TooNew(entry.position));
                 }
-                let outcome = match machine.replay_trusting(entry, trusted) {
+                let mut replayed = machine.replay_trusting(entry, trusted);
+                if replayed.as_ref().is_err_and(|it| it.is_of_check) {
+                    machine.checks_void_through = self.checks_void_through()?;
+                    replayed = machine.replay_trusting(entry, trusted);
+                }
+                let outcome = match replayed {
                     Ok(outcome) => outcome,
                     // The save's hashes hold, so this is what its source wrote.
                     Err(_) if is_unreadable(entry) => return Err(ArchiveError::TooNew(entry.position)),
@@ -124,6 +129,17 @@ impl Archive {
             return Err(self.damaged(LOG, format!("it ends at {reached}, not at {}", saved.through)));
         }
         Ok(Run { machine, turns, divergence: None, committed_effects })
+    }
+
+    /// See [`Crew::checks_void_through`].
+    fn checks_void_through(&self) -> Result<Index, ArchiveError> {
+        let (mut log, mut through) = (self.open(LOG)?, Index(0));
+        while let Some(entries) = self.next_part(&mut log)? {
+            let crews = entries.iter().filter(|it| it.kind == EntryKind::Crew);
+            let crews = crews.filter_map(|it| wire::decode::<Crew>(&it.data).ok());
+            through = crews.map(|it| it.checks_void_through).fold(through, Index::max);
+        }
+        Ok(through)
     }
 
     fn load(&self, saved: &Saved, engine: Engine) -> Result<Machine<Wasm>, ArchiveError> {

@@ -112,6 +112,7 @@ impl From<Crew> for now::Crew {
             stopped_at: crew.stopped_at,
             earlier_loss_accepted: now::Term(crew.loss_accepted),
             short_of_a_disk: now::Term(0),
+            checks_void_through: Default::default(),
             version: now::ProtocolVersion::FIRST,
         }
     }

@@ -67,10 +67,12 @@ impl<A: App> Runner<A> {
     pub fn replay<'a>(
         &mut self,
         job: u64,
+        checks_void_through: crate::Index,
         entries: impl Iterator<Item = &'a Entry>,
         measure: impl FnOnce(&A, u32) -> Usage,
     ) -> Option<JobReport> {
         let machine = self.machine.as_mut()?;
+        machine.checks_void_through = checks_void_through;
         let report = match entries.map(|entry| machine.replay(entry)).collect::<Result<Vec<_>, _>>() {
             Ok(outcomes) => {
                 let usage = measure(&machine.app, outcomes.iter().map(|outcome| outcome.turns).sum());

@@ -304,6 +304,43 @@ fn a_wrong_follower_and_the_host_that_it_has_seeded_do_not_outvote_the_only_righ
     assert!(matches!(stage.state(), Some(State::Diverged(_))));
 }
 
+/// T3301. No turn shows the damage, and the source's base is from before it.
+#[test]
+fn a_check_that_a_wrong_source_has_logged_stops_nothing_now_or_at_a_later_replay() {
+    for donor in [1, 2] {
+        let (mut stage, client) = at_rest();
+        corrupt_copy(&mut stage, 0);
+        (stage.wanted, stage.donors) = (vec![0, 1, 3], vec![(HostId(3), vec![HostId(donor)])]);
+        stage.run(5000);
+        assert!(
+            [0, 1, 3].iter().all(|&host| stage.noticed(host, |it| matches!(it, Notice::Diverged { .. })))
+        );
+        stage.send(client, "after the check");
+        stage.expect_exact_service(client);
+
+        for host in [0, 1, 3] {
+            stage.restart_with(host, stage.hosts[host].disk.clone());
+        }
+        stage.run(10_000);
+        stage.send(client, "after the power cut");
+        stage.expect_exact_service(client);
+    }
+}
+
+#[test]
+fn a_void_check_is_made_again() {
+    let (mut stage, client) = at_rest();
+    corrupt_copy(&mut stage, 0);
+    (stage.wanted, stage.donors) = (vec![0, 1, 3], vec![(HostId(3), vec![HostId(1)])]);
+    stage.run_until("host 1 fails the check", |it| it.noticed(1, |it| matches!(it, Notice::Diverged { .. })));
+    stage.hosts[1].disk.bases.values_mut().for_each(|(app, _)| corrupt(app));
+    stage.run(10_000);
+    let copy = stage.hosts[1].copy().and_then(|copy| copy.runner.machine()).unwrap();
+    assert!(!is_corrupt(&copy.app), "the damage has not been found");
+    stage.send(client, "later");
+    stage.expect_exact_service(client);
+}
+
 #[test]
 fn one_wrong_copy_in_a_seeded_crew_is_mended_by_its_own_base_or_by_the_others() {
     for wrong in [1, 2] {

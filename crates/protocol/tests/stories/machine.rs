@@ -233,6 +233,6 @@ fn a_runner_has_no_instance_after_a_failed_turn_a_divergence_or_a_failed_delta_s
     assert!(!has_instance(|runner| assert!(runner.take_machine().is_some())));
     assert!(!has_instance(|runner| {
         let damaged = Entry { data: "x".into(), ..entry(&fresh().run(batch(&fresh(), Vec::new()))) };
-        runner.replay(1, [damaged].iter(), |_, _| Usage::default());
+        runner.replay(1, Default::default(), [damaged].iter(), |_, _| Usage::default());
     }));
 }

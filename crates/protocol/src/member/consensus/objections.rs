@@ -35,6 +35,14 @@ impl Consensus {
         hosts.filter(|&host| self.votes(host))
     }
 
+    /// How the voters that object have failed a check that is not void.
+    pub fn failed_checks(&self, now: Time) -> Vec<(HostId, Replay)> {
+        let objections = self.divergences.open_objections(now, self.me.host()).filter(|it| self.votes(it.0));
+        let failed = objections.flat_map(|(host, it)| it.open.into_iter().map(move |replay| (host, replay)));
+        let void_through = self.crew().checks_void_through;
+        failed.filter(|(_, it)| it.provenance.has_failed_check && it.at.index > void_through).collect()
+    }
+
     /// For a leader. The members' answers may outvote an objection, and whichever leads next must know of it.
     pub fn pass_on_open_objections(&mut self, ctx: &mut Context, own: Option<Replay>) {
         own.into_iter().for_each(|it| self.divergences.witnesses.note(ctx.host.id, it));
