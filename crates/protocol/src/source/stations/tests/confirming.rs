@@ -133,7 +133,8 @@ fn with_both_listed() -> StationRecord {
 /// R3300.
 #[test]
 fn an_operators_word_stands_for_a_lost_record_only_until_every_station_has_restarted() {
-    let words: [fn(&mut Confirmation) -> Result<(), String>; 2] =
+    type Word = fn(&mut Confirmation) -> Result<(), String>;
+    let words: [Word; 2] =
         [Confirmation::seed_mark, |it| it.waive(crate::wire::Resume { accept_loss: true, ..<_>::default() })];
     for word in words {
         let mut site = Site::unopposed([with_both_listed(), StationRecord::default()]);
