@@ -374,6 +374,15 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 
 `the_directory_stays_small_and_keeps_every_sessions_last_grant` gives the witness its requests from the test's own thread. The thread that reads a request now also syncs it, so the test wakes that thread, as a packet would. Its load, limits and assertions are as before.
 
+## The simulator's first live input after a fresh join (O3322)
+
+It demanded that a dependent one is dropped. If the session has no input of that client, it now demands that it is not, as for any first process. Nobody else has checked this change.
+
+## O2805's test, and T2731's cases
+
+O2805's has moved to `page.test.js`. **Its stations are now given each other's addresses,** which they cannot learn by themselves. It has the same 8 s, and also demands every output and receipt once and in order.
+T2731's waited 3 s for the station to end. They now wait until it has ended or listens, and then demand a handshake too. Nobody else has checked these changes.
+
 ## O2660's cases
 
 They opened the page on apps that are not the reference app, to which it now sends nothing (O2808). Their apps now welcome a client as that one does, and the demands are unchanged.
@@ -404,3 +413,7 @@ No other model has checked these two yet.
 
 `a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).
 `…_is_held_to_its_floor_and_catches_up_once_it_does` has the same link. It demands 750 to 950 inputs a second of a client that offers 500, so it fails without the floor and without the pacer. Its limit on catching up is unchanged, but the backlog is by then smaller. No other model has checked it yet.
+
+## The limit on waiting inputs
+
+`waiting_inputs_first_congest_their_client_and_then_are_dropped` demanded that inputs be dropped from exactly 2 MiB on. It now demands exactly 3 MiB, which leaves room for [the larger window](bugs/t2744-window-caps-a-stream.md) after a client is asked to wait. No other model has checked it yet.

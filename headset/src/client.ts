@@ -9,8 +9,10 @@ const REFUSE_MS = 1800;
 const LONGEST_SILENCE_MS = 120_000;
 /** The first message of a connection takes several round trips. The wait for it grows too, up to this. */
 const LONGEST_OPENING_MS = 4 * REFUSE_MS;
-/** The allowed silence is as at first again once messages have come without a long silence for this long. */
+/** Both waits are as at first again once messages have come without a long silence for this long. */
 const STEADY_MS = 10_000;
+/** If the parts of an output come this far apart, the link is so slow that a longer gap is no sign of a fault. */
+const SLOW_PART_MS = 400;
 const WATCH_MS = 50;
 /** Timers that have not run for this long were held up by the program itself. A hidden page's run once a second. */
 const ABSENT_MS = 1100;
@@ -51,8 +53,10 @@ const SMALL_BYTES = 2 << 10;
 const STALLED_MS = 500;
 /** A stream of live inputs that is full times its round trip this often, or after this many of them. */
 const [MEASURE_MS, MEASURE_ROUND_TRIPS] = [1000, 8];
-/** How often a client with live data tests a link on which its connection hangs, and for how long. */
-const [PROBE_MS, PROBE_LIFE_MS] = [80, 400];
+/** The least pause between probes of a silent link, the longest, and the least time that one is given. */
+const [PROBE_MS, LONGEST_PROBE_MS, PROBE_LIFE_MS] = [80, 3000, 400];
+/** A link that probes have filled looks like one that is down. So after this long, the pause doubles this often. */
+const [QUICK_PROBING_MS, PROBE_DOUBLING_MS] = [12_000, 1500];
 /** A station that has failed this often in a row is dialled only once a probe has not failed, or after this long. */
 const [MOST_FAILURES, LONGEST_PROBING_MS] = [3, 120_000];
 
@@ -261,17 +265,16 @@ class Track {
   waitingBytes = 0;
   /** The track with the lowest goes next. */
   sentBytes = 0;
-
-  /** `hasGap` says that the last input to leave `waiting` was dropped. */
-  constructor(private hasGap: boolean) {}
+  /** The last input to leave `waiting` was dropped. */
+  private hasGap: boolean | undefined;
 
   get next(): LiveInput | undefined {
     return this.begun ?? this.waiting[0];
   }
 
-  startsWithUseless(now: number): boolean {
+  startsWithUseless(now: number, carriesOn: boolean): boolean {
     const [first] = this.waiting;
-    return first !== undefined && (now > first.staleAfter || (first.dependent && this.hasGap));
+    return first !== undefined && (now > first.staleAfter || (first.dependent && (this.hasGap ?? carriesOn)));
   }
 
   takeWaiting(isDropped: boolean): LiveInput {
@@ -292,12 +295,12 @@ class LiveInputs {
   /** A client that carries on from another cannot know whether that dropped its last input. */
   constructor(
     private readonly handlers: Handlers,
-    private readonly carriesOn: boolean,
+    private readonly carriesOn: () => boolean,
   ) {}
 
   add(parts: Uint8Array[], { lifetimeMs, track: number = 0, dependent = false }: LiveOptions): number {
     if (!(Number.isFinite(lifetimeMs) && lifetimeMs > 0)) throw new RangeError("`lifetimeMs` must be a positive number");
-    const track = (this.tracks[checkedTrack(number)] ??= new Track(this.carriesOn));
+    const track = (this.tracks[checkedTrack(number)] ??= new Track());
     const input = { ticket: ++this.lastTicket, parts, bytes: cost(parts), staleAfter: performance.now() + lifetimeMs, dependent };
     track.waiting.push(input);
     track.waitingBytes += input.bytes;
@@ -312,7 +315,7 @@ class LiveInputs {
   take(now: number, input: number, hasRoom: (pacing: Pacing) => boolean): Uint8Array | undefined {
     let track: Track | undefined;
     for (const each of this.tracks.filter(Boolean)) {
-      while (each.startsWithUseless(now)) this.dropFirstOf(each);
+      while (each.startsWithUseless(now, this.carriesOn())) this.dropFirstOf(each);
       if (each.next && each.sentBytes < (track?.sentBytes ?? Infinity) && hasRoom(this.pacingOf(each.next))) track = each;
     }
     if (!track) return undefined;
@@ -341,11 +344,41 @@ class LiveInputs {
   }
 }
 
-export class Session {
-  private live: LiveInputs | undefined;
-  private readonly carriesOn: boolean;
-  /** By track, the pieces so far of the transient output that is arriving. */
-  private pieces: Uint8Array[][] = [];
+/** What `Stations` tells its session. */
+interface Connection {
+  opened(): void;
+  message(data: string | ArrayBuffer): void;
+  /** The connection has been closed, for any reason. */
+  ended(): void;
+  /** After `ended`, if a station has been left. It had served no input since this time. */
+  left(unansweredSince: number): void;
+}
+
+/** Keeps one connection to one of a site's stations, and decides when to give it up. Nothing else dials or probes. */
+class Stations {
+  socket: WebSocket | undefined;
+  stage: "opening" | "served" | "delivering" = "opening";
+  /** The station has said that it cannot reach the session. */
+  isRefused = false;
+  dialledAt = 0;
+  heardAt = 0;
+  /** After a connection's first message an output can be the cause of a silence, since `moved` may share a TLS record with it. */
+  private hasHeard = false;
+  /** Since when the station has had no answer from a host, if that is too long. */
+  private cutOffSince: number | undefined;
+  /** The place in `urls` of the present connection, or of the next. */
+  private place = 0;
+  /** A connection to the next station, which replaces `socket` if it opens while that is still in doubt. */
+  private spare: WebSocket | undefined;
+  private sparedAt = -Infinity;
+  private allowedOpening = REFUSE_MS;
+  private allowedSilence = REFUSE_MS;
+  /** When the link last seemed slow or silent. */
+  private silentAt = -Infinity;
+  /** When the link last carried anything, if a connection has since been given up for its silence. */
+  private linkSilentSince: number | undefined;
+  /** How long the last dial or probe that worked took, if it was over TLS. Without, they cost a link very little. */
+  private handshakeMs: number | undefined;
   /** When the link was last tested, and how many connections in a row have been given up because it worked. */
   private probedAt = 0;
   private redials = 0;
@@ -353,24 +386,227 @@ export class Session {
   private canProbe = false;
   /** By station, how many connections have failed since it was last heard. */
   private readonly failures: number[] = [];
+  private isClosed = false;
+
+  constructor(
+    private readonly urls: readonly string[],
+    private readonly connection: Connection,
+  ) {
+    if (urls.length === 0) throw new RangeError("a session needs at least one address");
+    // Otherwise a mistake in the second would show only when the first station fails.
+    for (const each of urls.slice(1)) {
+      if (!/^(ws|http)s?:$/.test(new URL(each).protocol)) throw new TypeError(`${each} is not a WebSocket's address`);
+    }
+  }
+
+  get unansweredSince(): number {
+    return this.cutOffSince ?? this.heardAt;
+  }
+
+  /** Drops any connection, and dials the same station. */
+  dial(): void {
+    this.hangUp();
+    if (!this.isClosed) this.adopt(new WebSocket(this.urls[this.place]!), performance.now());
+  }
+
+  /** Drops the connection, and goes on to the next station. */
+  leave(successor?: WebSocket): void {
+    // The pause keeps a client from dialling without rest while every station is down.
+    const [since, pause] = [this.unansweredSince, this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS];
+    this.hangUp();
+    [this.place, this.redials] = [this.nextPlace, 0];
+    if (successor) {
+      this.adopt(successor, this.sparedAt);
+      this.onOpen();
+    } else {
+      setTimeout(() => this.dialUnlessDown(), pause);
+    }
+    this.connection.left(since);
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.hangUp();
+  }
+
+  /** Only a client with live data is in such a hurry that it probes a silent link. */
+  watch(now: number, hasLiveData: boolean): void {
+    if (!this.socket) return;
+    if (now - this.heardAt >= REFUSE_MS) this.silentAt = now;
+    if (now - this.heardAt >= this.allowedMs) {
+      this.linkSilentSince ??= this.heardAt;
+      this.allowLongerSilence();
+      return this.leave();
+    }
+    if (this.urls.length > 1) this.tryTheNext(now);
+    if (hasLiveData) this.probeWhileHanging(now, this.socket);
+  }
+
+  /** Leaves out a time in which the program did not run. */
+  excuse(later: (time: number) => number): void {
+    this.heardAt = later(this.heardAt);
+    if (this.cutOffSince !== undefined) this.cutOffSince = later(this.cutOffSince);
+  }
+
+  onHeard(isWithinOutput: boolean): void {
+    const now = performance.now();
+    if (isWithinOutput && now - this.heardAt >= SLOW_PART_MS) {
+      [this.allowedSilence, this.silentAt] = [Math.max(this.allowedSilence, 2 * REFUSE_MS), now];
+    }
+    [this.heardAt, this.hasHeard, this.linkSilentSince, this.failures[this.place]] = [now, true, undefined, 0];
+    if (now - this.silentAt >= STEADY_MS) this.allowedOpening = this.allowedSilence = REFUSE_MS;
+  }
+
+  onAlive(unansweredMs: number): void {
+    this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
+    // This station works, so its next fault is a new one.
+    if (this.stage !== "opening" && !this.isInDoubt(performance.now())) this.sparedAt = -Infinity;
+  }
+
+  onMoved(): void {
+    this.isRefused = false;
+    if (this.stage !== "opening") return;
+    this.stage = "served";
+    // Only browsers delay dials.
+    if (this.canProbe || !("location" in globalThis)) return;
+    void this.probe().then((outcome) => (this.canProbe ||= outcome === "answered"));
+  }
+
+  private get nextPlace(): number {
+    return (this.place + 1) % this.urls.length;
+  }
+
+  private get allowedMs(): number {
+    return this.hasHeard ? this.allowedSilence : this.allowedOpening;
+  }
+
+  private isSilent(now: number): boolean {
+    return now - this.heardAt >= this.allowedMs - HEAD_START_MS;
+  }
+
+  private isInDoubt(now: number): boolean {
+    return this.isSilent(now) || this.isRefused || this.cutOffSince !== undefined;
+  }
+
+  /** A connection is being left for its silence. If that hid its opening or its first output, the next needs more time. */
+  private allowLongerSilence(): void {
+    if (this.stage === "delivering") return;
+    if (this.hasHeard) this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
+    else this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
+    this.silentAt = performance.now();
+  }
+
+  private adopt(socket: WebSocket, dialledAt: number): void {
+    [this.socket, this.dialledAt, this.heardAt] = [socket, dialledAt, performance.now()];
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => this.onOpen();
+    socket.onmessage = ({ data }) => this.connection.message(data);
+    // Node.js 20 reports a refused connection with an error, and no close.
+    socket.onerror = socket.onclose = () => {
+      this.failures[this.place] = (this.failures[this.place] ?? 0) + 1;
+      this.leave();
+    };
+  }
+
+  private onOpen(): void {
+    this.timeHandshake(this.dialledAt);
+    this.connection.opened();
+  }
+
+  private timeHandshake(begunAt: number): void {
+    this.handshakeMs = /^(wss|https):/i.test(this.urls[this.place]!) ? performance.now() - begunAt : 0;
+  }
+
+  private hangUp(): void {
+    discard(this.socket);
+    this.dropSpare();
+    this.socket = this.cutOffSince = undefined;
+    [this.stage, this.hasHeard, this.isRefused] = ["opening", false, false];
+    this.connection.ended();
+  }
+
+  /** The present connection is kept until the next station answers, since that one may be the one that is down. */
+  private tryTheNext(now: number): void {
+    if (!this.isInDoubt(now)) return this.dropSpare();
+    if (now - this.sparedAt < TURN_MS) return;
+    this.dropSpare();
+    const spare = new WebSocket(this.urls[this.nextPlace]!);
+    [this.spare, this.sparedAt] = [spare, now];
+    spare.onerror = spare.onclose = () => this.dropSpare();
+    spare.onopen = () => {
+      if (!this.isInDoubt(performance.now())) return this.dropSpare();
+      if (this.isSilent(performance.now())) this.allowLongerSilence();
+      this.spare = undefined;
+      this.leave(spare);
+    };
+  }
+
+  private dropSpare(): void {
+    discard(this.spare);
+    this.spare = undefined;
+  }
+
+  /** Firefox delays a dial by half as long again for each that has failed, up to a minute. It does not delay probes. */
+  private dialUnlessDown(): void {
+    const seemsDown = (this.failures[this.place] ?? 0) >= MOST_FAILURES && performance.now() - this.dialledAt < LONGEST_PROBING_MS;
+    if (!seemsDown || !this.canProbe || this.isClosed) return this.dial();
+    void this.probe().then((outcome) => {
+      if (outcome !== "failed") return this.dial();
+      this.place = this.nextPlace;
+      setTimeout(() => this.dialUnlessDown(), RECONNECT_MS);
+    });
+  }
+
+  /**
+   * A connection that was dialled during an outage can hang for seconds after it. Browsers open one WebSocket at a time,
+   * and slow down if many fail. So plain requests find out when the link is back, and only then is it dialled again.
+   */
+  private probeWhileHanging(now: number, socket: WebSocket): void {
+    const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
+    if (!isHanging() || this.linkSilentSince === undefined || this.handshakeMs === undefined) return;
+    // The first redial may be given a dead connection from a pool. After that, an upgrade gets twice as long each time.
+    const hangsAfter = this.dialledAt + Math.max(PROBE_MS, 2 * this.handshakeMs) * 2 ** Math.max(0, this.redials - 1);
+    if (now < Math.max(hangsAfter, this.probedAt + this.probePauseMs())) return;
+    this.probedAt = now;
+    const onAnswer = () => {
+      if (!isHanging()) return;
+      [this.redials, this.linkSilentSince] = [this.redials + 1, performance.now()];
+      this.timeHandshake(now);
+      this.dial();
+    };
+    void this.probe().then((outcome) => outcome === "answered" && onAnswer());
+  }
+
+  private probePauseMs(): number {
+    const silentMs = performance.now() - (this.linkSilentSince ?? Infinity);
+    const grown = PROBE_MS * 2 ** Math.max(0, (silentMs - QUICK_PROBING_MS) / PROBE_DOUBLING_MS);
+    return Math.min(Math.max(grown, 2 * (this.handshakeMs ?? 0)), LONGEST_PROBE_MS);
+  }
+
+  /** Tests the present station with a plain request. */
+  private async probe(): Promise<"answered" | "failed" | "silent"> {
+    const signal = AbortSignal.timeout(Math.max(PROBE_LIFE_MS, Math.floor(2 * this.probePauseMs())));
+    try {
+      await fetch(this.urls[this.place]!.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+      return "answered";
+    } catch {
+      return signal.aborted ? "silent" : "failed";
+    }
+  }
+}
+
+export class Session {
+  private live: LiveInputs | undefined;
+  private carriesOn: boolean;
+  /** By track, the pieces so far of the transient output that is arriving. */
+  private pieces: Uint8Array[][] = [];
+  private readonly stations: Stations;
   private readonly position: Position;
   /** Where the session has told a client that joins afresh to carry on from. It counts once the client is served. */
   private standing: (Standing & { digest: string }) | undefined;
   private keptBytes: number;
   private term = 0;
   private closed = false;
-  private socket: WebSocket | undefined;
-  private readonly urls: readonly string[];
-  /** The place in `urls` of the present connection, or of the next. */
-  private station = 0;
-  /** A connection to the next station, which replaces `socket` if it opens while that is still in doubt. */
-  private spare: WebSocket | undefined;
-  private sparedAt = -Infinity;
-  /** Since when the station has had no answer from a host, if that is too long. */
-  private cutOffSince: number | undefined;
-  /** The station has said that it cannot reach the session. */
-  private isStationRefused = false;
-  private connectedAt = 0;
   private uplink = new Uplink(0);
   private stuckOutputBytes = 0;
   /** What has come of the next output. */
@@ -379,13 +615,6 @@ export class Session {
   private sent = 0;
   private sentBytes = 0;
   private window = 0;
-  private heardAt = 0;
-  /** Only a connection that is served can be silent because of an output. */
-  private stage: "opening" | "served" | "delivering" = "opening";
-  private allowedSilence = REFUSE_MS;
-  private allowedOpening = REFUSE_MS;
-  /** When a silence of `REFUSE_MS` or more was last seen, or the allowed silence last grew. */
-  private silentAt = -Infinity;
   private remindedAt = 0;
   /** The wait for service began with a silence of the present connection, so its next message can end it. */
   private awaitsMessage = false;
@@ -414,13 +643,13 @@ export class Session {
     private readonly options: Options = {},
   ) {
     options.tracks?.forEach(checkedTrack);
-    this.carriesOn = Boolean(position ?? options.afresh);
-    this.urls = [url].flat();
-    if (this.urls.length === 0) throw new RangeError("a session needs at least one address");
-    // Otherwise a mistake in the second would show only when the first station fails.
-    for (const each of this.urls.slice(1)) {
-      if (!/^(ws|http)s?:$/.test(new URL(each).protocol)) throw new TypeError(`${each} is not a WebSocket's address`);
-    }
+    this.carriesOn = Boolean(position);
+    this.stations = new Stations([url].flat(), {
+      opened: () => this.open(),
+      message: (data) => this.onMessage(data),
+      ended: () => this.onEnded(),
+      left: (since) => this.onLeft(since),
+    });
     this.position = position ?? { served: false, acknowledged: 0, outputs: 0, digest: "0".repeat(16), unacknowledged: [] };
     this.position.unacknowledged = checkedInputs(this.position);
     this.takeToken(token);
@@ -432,7 +661,7 @@ export class Session {
     // The time in which no client ran says nothing of the hosts. After this long, nor does the wait before it.
     if (unserved < 2 * REFUSE_MS) this.beginWait(performance.now() - (position?.unservedMs ?? 0));
     this.watchdog = setInterval(() => this.watch(), WATCH_MS);
-    this.connect();
+    this.stations.dial();
   }
 
   /** Returns the input's number, or `undefined` if too much awaits acknowledgement to take it now, or if a client that joins afresh has yet to be served. */
@@ -452,7 +681,7 @@ export class Session {
    */
   sendLive(payload: Uint8Array | readonly Uint8Array[], options: LiveOptions): number {
     if (this.closed) throw new Error("the session is closed");
-    const ticket = (this.live ??= new LiveInputs(this.handlers, this.carriesOn)).add([payload].flat().map(checkedCopy), options);
+    const ticket = (this.live ??= new LiveInputs(this.handlers, () => this.carriesOn)).add([payload].flat().map(checkedCopy), options);
     this.pump();
     return ticket;
   }
@@ -474,9 +703,9 @@ export class Session {
 
   close(): Position {
     this.closed = true;
+    this.stations.close();
     this.excuseAbsence(performance.now());
     clearInterval(this.watchdog);
-    this.hangUp();
     // What has begun is finished by whoever takes the position over, and the rest is dropped.
     while (this.keepLive(Infinity, () => true));
     const since = this.isRefused || this.pending === 0 ? undefined : (this.unservedSince ?? this.waitingSince);
@@ -492,6 +721,15 @@ export class Session {
     const owner = (this.position.holder ??= holder);
     if (holder !== undefined && holder !== owner) throw new TypeError(`the token is for ${holder}, and the position for ${owner}`);
     this.token = token;
+  }
+
+  private get socket(): WebSocket | undefined {
+    return this.stations.socket;
+  }
+
+  /** Whether the present connection has had `moved`. */
+  private get isServed(): boolean {
+    return this.stations.stage !== "opening";
   }
 
   /** A position with inputs in it is a record, even if it has never been served. */
@@ -516,33 +754,13 @@ export class Session {
     const now = performance.now();
     this.excuseAbsence(now);
     this.pump();
-    if (this.socket && now - this.heardAt >= REFUSE_MS) this.onSilence(now);
-    if (this.socket && this.urls.length > 1) this.watchStation(now);
-    if (this.socket && (this.live || this.options.tracks?.length)) this.probeWhileHanging(now, this.socket);
+    this.stations.watch(now, Boolean(this.live ?? this.options.tracks?.length));
+    if (this.isServed && now - this.stations.heardAt >= REFUSE_MS) this.onSilence(now);
     if (!this.closed && !this.isRefused && this.unservedSince !== undefined && now - this.unservedSince >= REFUSE_MS) {
       [this.isRefused, this.awaited] = [true, 0];
       const message = "the terminal was lost, and the session has not served this client since";
       this.handlers.refused?.({ reason: "unreachable", message, saved_through: this.position.acknowledged, can_reopen: true });
     }
-  }
-
-  /**
-   * A connection that was dialled during an outage can hang for seconds after it. Browsers open one WebSocket at a time,
-   * and slow down if many fail. So plain requests find out when the link is back, and only then is it dialled again.
-   */
-  private probeWhileHanging(now: number, socket: WebSocket): void {
-    const isHanging = () => this.socket === socket && socket.readyState === WebSocket.CONNECTING;
-    // The first redial may be given a dead connection from a pool. After that, an upgrade gets twice as long each time.
-    const hangsAfter = this.connectedAt + PROBE_MS * 2 ** Math.max(0, this.redials - 1);
-    if (!isHanging() || now < Math.max(hangsAfter, this.probedAt + PROBE_MS)) return;
-    this.probedAt = now;
-    const onAnswer = () => {
-      if (!isHanging()) return;
-      this.redials++;
-      this.hangUp();
-      this.connect();
-    };
-    void probe(socket.url).then((outcome) => outcome === "answered" && onAnswer());
   }
 
   /** While the program was busy or suspended it read nothing and dialled nothing, so that time says nothing of the session. */
@@ -552,68 +770,16 @@ export class Session {
     if (absence < ABSENT_MS || !this.mayExcuse) return;
     this.mayExcuse = false;
     const later = (time: number) => Math.min(time + absence, now);
-    [this.heardAt, this.waitingSince] = [later(this.heardAt), later(this.waitingSince)];
-    if (this.cutOffSince !== undefined) this.cutOffSince = later(this.cutOffSince);
+    this.stations.excuse(later);
+    this.waitingSince = later(this.waitingSince);
     if (this.unservedSince !== undefined) this.unservedSince = later(this.unservedSince);
     // Node.js does not always report that hang-up.
-    if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0) {
-      this.hangUp();
-      this.connect();
-    }
-  }
-
-  private isStationSilent(now: number): boolean {
-    return now - this.heardAt >= (this.stage === "opening" ? this.allowedOpening : this.allowedSilence) - HEAD_START_MS;
-  }
-
-  private doubtsStation(now: number): boolean {
-    return this.isStationSilent(now) || this.isStationRefused || this.cutOffSince !== undefined;
-  }
-
-  /** The present connection is kept until the next station answers, since that one may be the one that is down. */
-  private watchStation(now: number): void {
-    if (!this.doubtsStation(now)) return this.dropSpare();
-    if (now - this.sparedAt < TURN_MS) return;
-    this.dropSpare();
-    const next = (this.station + 1) % this.urls.length;
-    const spare = new WebSocket(this.urls[next]!);
-    [this.spare, this.sparedAt] = [spare, now];
-    spare.onerror = spare.onclose = () => this.dropSpare();
-    spare.onopen = () => {
-      if (!this.doubtsStation(performance.now())) return this.dropSpare();
-      if (this.isStationSilent(performance.now())) this.allowLongerSilence();
-      this.spare = undefined;
-      this.leaveStation();
-      this.adopt(spare, now);
-      this.open();
-      this.handlers.disconnected?.();
-    };
-  }
-
-  private dropSpare(): void {
-    discard(this.spare);
-    this.spare = undefined;
-  }
-
-  private onAlive(unansweredMs: number): void {
-    this.cutOffSince = unansweredMs >= CUT_OFF_MS ? performance.now() - unansweredMs : undefined;
-    // This station works, so its next fault is a new one.
-    if (this.stage !== "opening" && !this.doubtsStation(performance.now())) this.sparedAt = -Infinity;
+    if (absence >= OPEN_WITHIN_MS && this.socket && this.window === 0) this.stations.dial();
   }
 
   private onSilence(now: number): void {
-    this.silentAt = now;
-    if (this.stage === "opening") {
-      if (now - this.heardAt < this.allowedOpening) return;
-      this.allowedOpening = Math.min(2 * this.allowedOpening, LONGEST_OPENING_MS);
-      return this.reconnect();
-    }
-    if (now - this.heardAt >= this.allowedSilence) {
-      this.allowLongerSilence();
-      return this.reconnect();
-    }
     if (!this.isRefused && this.unservedSince === undefined) {
-      this.beginWaitAtSilence();
+      this.beginWaitAtSilence(this.stations.unansweredSince);
       this.awaitsMessage = true;
     }
     // The terminal's pings wait behind the output too, and it hangs up on a client that says nothing.
@@ -627,26 +793,21 @@ export class Session {
     this.control({ type: "confirm", through: this.position.outputs });
   }
 
-  /** A connection is being left for its silence. If that hid its first output, the next one needs more time for it. */
-  private allowLongerSilence(): void {
-    if (this.stage !== "served") return;
-    this.allowedSilence = Math.min(2 * this.allowedSilence, LONGEST_SILENCE_MS);
-    this.silentAt = performance.now();
-  }
-
-  private onHeard(): void {
-    [this.heardAt, this.allowedOpening, this.mayExcuse] = [performance.now(), REFUSE_MS, true];
-    this.failures[this.station] = 0;
-    if (this.heardAt - this.silentAt >= STEADY_MS) this.allowedSilence = REFUSE_MS;
+  private onMessage(data: string | ArrayBuffer): void {
+    this.stations.onHeard(this.parts.length > 0);
+    this.mayExcuse = true;
     if (this.awaitsMessage && this.pending === 0 && this.unservedSince !== undefined) {
       this.unservedSince = undefined;
       if (this.isRefused) this.onService();
     }
     this.awaitsMessage = false;
+    if (this.closed) return;
+    if (typeof data === "string") this.onControl(JSON.parse(data));
+    else this.onOutput(data);
   }
 
-  private beginWaitAtSilence(): void {
-    this.beginWait(Math.min(this.cutOffSince ?? this.heardAt, this.pending > 0 ? this.waitingSince : Infinity));
+  private beginWaitAtSilence(since: number): void {
+    this.beginWait(Math.min(since, this.pending > 0 ? this.waitingSince : Infinity));
   }
 
   private beginWait(since: number): void {
@@ -659,28 +820,6 @@ export class Session {
     this.handlers.serving?.();
   }
 
-  private connect(): void {
-    if (!this.closed) this.adopt(new WebSocket(this.urls[this.station]!), performance.now());
-  }
-
-  /** Firefox delays a dial by half as long again for each that has failed, up to a minute. It does not delay probes. */
-  private connectUnlessDown(): void {
-    const seemsDown = (this.failures[this.station] ?? 0) >= MOST_FAILURES && performance.now() - this.connectedAt < LONGEST_PROBING_MS;
-    if (!seemsDown || !this.canProbe || this.closed) return this.connect();
-    void probe(this.urls[this.station]!).then((outcome) => {
-      if (outcome !== "failed") return this.connect();
-      this.station = (this.station + 1) % this.urls.length;
-      setTimeout(() => this.connectUnlessDown(), RECONNECT_MS);
-    });
-  }
-
-  private onFirstMoved(): void {
-    this.stage = "served";
-    // Only browsers delay dials.
-    if (this.canProbe || !("location" in globalThis)) return;
-    void probe(this.urls[this.station]!).then((outcome) => (this.canProbe ||= outcome === "answered"));
-  }
-
   private open(): void {
     const { served, acknowledged, outputs, digest, seal } = this.position;
     const resume = served ? { acknowledged, outputs, digest, seal } : null;
@@ -690,43 +829,14 @@ export class Session {
     this.control({ type: "open", token: this.token, resume, afresh, tracks, output_parts: true, confirms: true });
   }
 
-  private adopt(socket: WebSocket, dialledAt: number): void {
-    [this.socket, this.connectedAt, this.heardAt] = [socket, dialledAt, performance.now()];
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => this.open();
-    socket.onmessage = ({ data }) => {
-      this.onHeard();
-      if (this.socket !== socket) return;
-      if (typeof data === "string") this.onControl(JSON.parse(data));
-      else this.onOutput(data);
-    };
-    // Node.js 20 reports a refused connection with an error, and no close.
-    socket.onerror = socket.onclose = () => {
-      this.failures[this.station] = (this.failures[this.station] ?? 0) + 1;
-      this.reconnect();
-    };
-  }
-
-  private hangUp(): void {
-    discard(this.socket);
-    this.dropSpare();
-    this.socket = this.cutOffSince = this.standing = undefined;
-    [this.parts, this.pieces] = [[], []];
+  private onEnded(): void {
+    [this.standing, this.parts, this.pieces] = [undefined, [], []];
     this.sent = this.sentBytes = this.window = this.stuckOutputBytes = 0;
-    [this.stage, this.awaitsMessage, this.awaitsReopened, this.isStationRefused] = ["opening", false, false, false];
+    this.awaitsMessage = this.awaitsReopened = false;
   }
 
-  private leaveStation(): void {
-    if (this.unservedSince === undefined) this.beginWaitAtSilence();
-    this.hangUp();
-    [this.station, this.redials] = [(this.station + 1) % this.urls.length, 0];
-  }
-
-  private reconnect(): void {
-    // The pause keeps a client from dialling without rest while every station is down.
-    const pause = this.urls.length > 1 && this.stage !== "opening" ? 0 : RECONNECT_MS;
-    this.leaveStation();
-    setTimeout(() => this.connectUnlessDown(), pause);
+  private onLeft(unansweredSince: number): void {
+    if (this.unservedSince === undefined) this.beginWaitAtSilence(unansweredSince);
     this.handlers.disconnected?.();
   }
 
@@ -734,7 +844,7 @@ export class Session {
     switch (message.type) {
       case "opened":
         this.window = message.window;
-        this.uplink = new Uplink(performance.now() - this.connectedAt);
+        this.uplink = new Uplink(performance.now() - this.stations.dialledAt);
         // The last confirmation may have been lost with its connection.
         this.confirm();
         this.pump();
@@ -750,8 +860,7 @@ export class Session {
         [this.position.served, this.position.seal] = [true, message.seal];
         this.takeStanding();
         if (this.closed) return;
-        this.isStationRefused = false;
-        if (this.stage === "opening") this.onFirstMoved();
+        this.stations.onMoved();
         this.pump();
         if (message.term > this.term) {
           this.term = message.term;
@@ -768,19 +877,19 @@ export class Session {
       case "settled":
         return this.onSettled(message.first, message.last);
       case "alive":
-        return this.onAlive(message.unanswered_ms ?? 0);
+        return this.stations.onAlive(message.unanswered_ms ?? 0);
       case "congested":
         return this.setCongested(message.congested);
       case "refused":
         if (!message.can_reopen) this.close();
         [this.isRefused, this.awaitsReopened, this.unservedSince] = [true, true, undefined];
-        this.isStationRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
+        this.stations.isRefused = ["unreachable", "no_host_in_range"].includes(message.reason);
         return this.handlers.refused?.(message);
       case "reopened":
-        this.isStationRefused = this.awaitsReopened = false;
+        this.stations.isRefused = this.awaitsReopened = false;
         return this.onService();
       case "error":
-        if (message.code === "unavailable") return this.reconnect();
+        if (message.code === "unavailable") return this.stations.leave();
         this.close();
         return this.handlers.failed?.(message.code, message.message);
     }
@@ -791,6 +900,7 @@ export class Session {
     const { acknowledged, outputs, digest, missed } = this.standing;
     this.standing = undefined;
     Object.assign(this.position, { acknowledged, outputs, digest });
+    this.carriesOn ||= acknowledged > 0;
     this.handlers.joinedAfresh?.({ acknowledged, outputs, missed });
   }
 
@@ -839,7 +949,7 @@ export class Session {
       return this.remind(performance.now(), PART_CONFIRM_MS);
     }
     const payload = joined(this.parts.splice(0), new Uint8Array(frame, 16));
-    this.stage = "delivering";
+    this.stations.stage = "delivering";
     this.position.outputs = Number(head.getBigUint64(0));
     this.position.digest = head.getBigUint64(8).toString(16).padStart(16, "0");
     if (!this.confirming) {
@@ -853,7 +963,7 @@ export class Session {
     // The link has become much slower than it was when the inputs were sent. Only a new connection can overtake them.
     const isStuck = this.sentBytes > 2 * (this.uplink.limit() + MAX_PAYLOAD);
     this.stuckOutputBytes = isStuck ? this.stuckOutputBytes + 16 + payload.length : 0;
-    if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES) this.reconnect();
+    if (this.stuckOutputBytes > MAX_STUCK_OUTPUT_BYTES) this.stations.leave();
   }
 
   private onPiece(head: DataView, piece: Uint8Array): void {
@@ -876,7 +986,7 @@ export class Session {
     if (!this.live) return;
     const now = performance.now();
     const isStalled = this.pending > 0 && now - this.waitingSince > STALLED_MS;
-    const isServed = this.stage !== "opening" && !this.isRefused && !this.isCongested && !isStalled;
+    const isServed = this.isServed && !this.isRefused && !this.isCongested && !isStalled;
     while (this.keepLive(now, (pacing) => isServed && isIdle && pacing.hasRoom(now))) isIdle = this.sendKept();
   }
 
@@ -885,12 +995,12 @@ export class Session {
    * Before its first `moved` a client sends nothing, so that opening afresh again is always truthful.
    */
   private sendKept(): boolean {
-    const window = Math.min(this.window, this.stage === "opening" ? OPENING_WINDOW : this.uplink.limit());
+    const window = Math.min(this.window, this.isServed ? this.uplink.limit() : OPENING_WINDOW);
     while (this.position.served && this.sentBytes < window && this.sent < MAX_UNACKNOWLEDGED) {
       const payload = this.position.unacknowledged[this.sent];
       if ((this.socket?.bufferedAmount ?? 0) >= MAX_BUFFERED_BYTES) return false;
       if (!payload) return true;
-      if (this.stage === "opening" && this.sentBytes + cost([payload]) > OPENING_WINDOW) return false;
+      if (!this.isServed && this.sentBytes + cost([payload]) > OPENING_WINDOW) return false;
       const frame = new Uint8Array(8 + payload.length);
       new DataView(frame.buffer).setBigUint64(0, BigInt(this.position.acknowledged + ++this.sent));
       frame.set(payload, 8);
@@ -915,17 +1025,6 @@ export function holderOf(token: string): string | undefined {
 export function tokenBytes(token: string): string {
   const digits = /statite1\.((?:[\w-]{4})*)/.exec(token)?.[1] ?? "";
   return atob(digits.replace(/-/g, "+").replace(/_/g, "/"));
-}
-
-/** Tests a station with a plain request. */
-async function probe(url: string): Promise<"answered" | "failed" | "silent"> {
-  const signal = AbortSignal.timeout(PROBE_LIFE_MS);
-  try {
-    await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
-    return "answered";
-  } catch {
-    return signal.aborted ? "silent" : "failed";
-  }
 }
 
 function discard(socket: WebSocket | undefined): void {
