@@ -397,6 +397,17 @@ The control now also times the filling. It has its old input, share and demand i
 Another model judged the old control wrong, and a first replacement, whose frames had no cycle, weaker. It asked for a limit that is set against the filling too, and has not seen this one. A share of 0.15 showed [O3261](bugs/o3261-second-try-fails-between-two-rules.md).
 The second reader's proposal of more readings was tried, and does not reliably give more room: 300,000, 600,000 and 1,200,000 took 1,951, 3,489 and 3,300 ms, probably since a larger heap is collected less often. So the control stays weaker on a machine whose collections are quick.
 
+## One account of memory
+
+No other model has checked these yet.
+
+| Test | Change |
+|---|---|
+| T2703's cases | Hosts with no room for the assets now decline the session (T2700), so it could not be created. It is created with the large limit, and the small hosts are restarted with theirs. The demands are kept. With this set-up `58693543` serves `both_followers` between failures, so **that no longer shows the stall**. It now also demands that no bases keep coming |
+| T2705's case | Its set-up failed if the machine stalled during the burst. The client now has at most seven inputs waiting, so no backlog can outlast it. In place of the two checks of the clock, the set-up checks that the estimate is over twice the hosts' limit. The demand is unchanged |
+| `the_buffer_is_compacted_once_most_of_it_is_settled_and_then_given_back` | It named the capacity of one buffer, which allowed twice the items and 256 KiB. Its replacement allows the items and 192 KiB, after each of 200 steps, and also checks every item |
+| Tests of `in_the_way`, `MemoryBudget`, sizes after a restart, and unloaded assets | They pass or read a `Charge` or an `AssetPack` in place of a number. Values and demands are the same |
+
 ## A handover repeats nothing
 
 That story moved the session, left a keyed request silent for 15 s, and demanded no repeat, which is [T2652](bugs/t2652-handover-stops-a-calls-repeats.md) itself. Its request now reports progress for those 15 s, and the demand is the same.
