@@ -376,12 +376,12 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 
 ## The simulator's first live input after a fresh join (O3322)
 
-It demanded that a dependent one is dropped. If the session has no input of that client, it now demands that it is not, as for any first process. Nobody else has checked this change.
+It demanded that a dependent one is dropped. If the session has no input of that client, it now demands that it is not, as for any first process.
 
 ## O2805's test, and T2731's cases
 
 O2805's has moved to `page.test.js`. **Its stations are now given each other's addresses,** which they cannot learn by themselves. It has the same 8 s, and also demands every output and receipt once and in order.
-T2731's waited 3 s for the station to end. They now wait until it has ended or listens, and then demand a handshake too. Nobody else has checked these changes.
+T2731's waited 3 s for the station to end. They now wait until it has ended or listens, and then demand a handshake too.
 
 ## O2660's cases
 
@@ -399,8 +399,6 @@ The second reader's proposal of more readings was tried, and does not reliably g
 
 ## One account of memory
 
-No other model has checked these yet.
-
 | Test | Change |
 |---|---|
 | T2703's cases | Hosts with no room for the assets now decline the session (T2700), so it could not be created. It is created with the large limit, and the small hosts are restarted with theirs. The demands are kept. With this set-up `58693543` serves `both_followers` between failures, so **that no longer shows the stall**. It now also demands that no bases keep coming |
@@ -411,11 +409,9 @@ No other model has checked these yet.
 ## A handover repeats nothing
 
 That story moved the session, left a keyed request silent for 15 s, and demanded no repeat, which is [T2652](bugs/t2652-handover-stops-a-calls-repeats.md) itself. Its request now reports progress for those 15 s, and the demand is the same.
-A new story demands no repeat before 5 s of silence and one within 5.6, after none, one or two moves. Nobody else has checked this change.
+A new story demands no repeat before 5 s of silence and one within 5.6, after none, one or two moves.
 
 ## The count of `half-pass.toml`, and the simulator's repeated effects
-
-No other model has checked these two yet.
 
 - `half-pass.toml` expected 750 handovers, a figure copied from `plane-pass.toml`, whose 200 sessions make 800. Its own 100 sessions can make only 400, so it could never pass. It expects 375, the same share.
 - In a calm seed the simulator forbade any repeat of an effect, although its own burst cuts a source off for 300 ms ([T5](bugs/t5-failing-seeds.md)). A repeat is now allowed only of effects that had been called by the end of that. All later ones, and those of other sources, are checked as before.
@@ -423,8 +419,30 @@ No other model has checked these two yet.
 ## A backlog that does not fit its link
 
 `a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).
-`…_is_held_to_its_floor_and_catches_up_once_it_does` has the same link. It demands 750 to 950 inputs a second of a client that offers 500, so it fails without the floor and without the pacer. Its limit on catching up is unchanged, but the backlog is by then smaller. No other model has checked it yet.
+`…_is_held_to_its_floor_and_catches_up_once_it_does` has the same link. It demands 750 to 950 inputs a second of a client that offers 500, so it fails without the floor and without the pacer. Its limit on catching up is unchanged, but the backlog is by then smaller.
 
 ## The limit on waiting inputs
 
-`waiting_inputs_first_congest_their_client_and_then_are_dropped` demanded that inputs be dropped from exactly 2 MiB on. It now demands exactly 3 MiB, which leaves room for [the larger window](bugs/t2744-window-caps-a-stream.md) after a client is asked to wait. No other model has checked it yet.
+`waiting_inputs_first_congest_their_client_and_then_are_dropped` demanded that inputs be dropped from exactly 2 MiB on. It now demands exactly 3 MiB, which leaves room for [the larger window](bugs/t2744-window-caps-a-stream.md) after a client is asked to wait.
+
+## A second reading of the changes from `614efd21` to `1a53a1cf`
+
+A model that wrote none of them read each difference, and ran nothing. The sections above describe the changes.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's repeated effects | Yes. A burst cuts the source off, which is a fault | **Weaker** than it need be. After a burst, every effect since the session began may be called again, at any time and any number of times, even one whose answer was committed long before. The summary counts none of that. To be as strict, allow only those that had no committed answer when the burst began, and only in a later term |
+| T2703's cases | Their set-up can no longer be made | `one_follower` has the same demand. `both_followers` is **weaker**, since the old bug passes its demand for service. To be as strict, stream inputs for the 20 s and demand each within 2 s with no refusal, and show that `58693543` fails that |
+| The backlog that does not fit | Yes. It demanded that the backlog grow | Stricter on the rate, and **weaker** on catching up: the same 4 s now cover about 1,500 inputs, where there were over 2,500. The link is also thin for 3 s, and not 8. To be as strict, lengthen the outage until over 2,500 are left after 8 s |
+| O2805's test | Its stations lacked addresses that only an operator knows | Stricter in its demands, and **weaker** in its set-up. Without `--other-station` the page still cannot change stations, and no test says what it shows then. One should demand that it reports the lost station in time |
+| The first live input after a fresh join | Yes, for a token's first use | It fixes one outcome in each case, as before. It is **weaker** in one corner, which [O3322](bugs/o3322-first-live-input-is-dropped.md) names as its cost: if an earlier process dropped a key frame and had no input saved, the next must now send what depends on it. No client can tell that from a first use |
+| T2731's cases | They took 3 s of life for a start | Stricter, by the handshake |
+| T2705's case | Its set-up timed the machine | Yes. The burst is the same if the machine keeps up, and otherwise must still leave twice the limit. The demand is the same |
+| `a_handover_repeats_nothing` | Yes. Without the move, that silence causes a repeat | Yes, and the new story bounds the repeat from both sides |
+| `half-pass.toml` | Yes. It has half of `plane-pass.toml`'s sessions, for the same time | Yes |
+| The limit on waiting inputs | The limit has changed | Yes. It demands the exact bound, and congestion at 1 MiB as before |
+| The backlog's buffer | It named the layout that was replaced | Stricter |
+| Sizes after a restart, and unloaded assets | Their types changed | Yes. The other tests of memory were not read line by line, and lost no assertion |
+| Not listed above: `a_wait_for_a_note_is_not_taken_for_a_queue`, `lateness_sweep`, `any_client`, the relay's addresses, and the runner's wait for a calm machine | No | Yes. Each keeps its old forms and demands, and the runner only starts a case later |
+
+At `1a53a1cf` the page's tests still lack their old limits on time. O1720's control is still weaker, since more readings did not help. Where it cannot have its own share it should count as having decided nothing, and not as passed.
