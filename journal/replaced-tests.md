@@ -378,6 +378,11 @@ Those of O2800, O2801, O2803, O2804 and O2806 to O2808 were expected to fail. Th
 
 It demanded that a dependent one is dropped. If the session has no input of that client, it now demands that it is not, as for any first process.
 
+## H425's case
+
+It failed once in CI, and in none of 18 further runs. The logs show that it killed the source while the crew was joint, under 0.1 s after the host that it had killed before became a voter again. One of the three outgoing voters was left, so there was no election and no connection could be served.
+Its set-up waited only for three bases, which come earlier. It now waits until that repair is over. The fault, the demand and the 15 s are as they were. Nobody else has checked this change.
+
 ## O2805's test, and T2731's cases
 
 O2805's has moved to `page.test.js`. **Its stations are now given each other's addresses,** which they cannot learn by themselves. It has the same 8 s, and also demands every output and receipt once and in order.

@@ -116,6 +116,18 @@ test("a page carries on at the other station when its own is killed", { timeout:
   assert.deepEqual(await page.evaluate(() => window.seen.faults), []);
 });
 
+test("a page whose station knows of no other says that it is not served", { timeout: 120_000 }, async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.stop());
+  await cluster.start();
+  const page = await (await launch(t)).newPage();
+  await page.goto(`http://${cluster.ip}:7311/#token=${await cluster.token(0)}`);
+  await carriesOn(page, 10);
+  await cluster.kill("station-farm-1");
+  await page.locator("#log li", { hasText: "Refused: the terminal was lost" }).first().waitFor({ timeout: 8000 });
+  assert.match(await page.textContent("#status"), /Reconnecting|Refused/);
+});
+
 test("a second tab that is refused leaves the first one's position alone", { timeout: 120_000 }, async (t) => {
   const cluster = new Cluster();
   t.after(() => cluster.stop());
