@@ -406,7 +406,7 @@ The second reader's proposal of more readings was tried, and does not reliably g
 
 | Test | Change |
 |---|---|
-| T2703's cases | Hosts with no room for the assets now decline the session (T2700), so it could not be created. It is created with the large limit, and the small hosts are restarted with theirs. The demands are kept. With this set-up `58693543` serves `both_followers` between failures, so **that no longer shows the stall**. It now also demands that no bases keep coming |
+| T2703's cases | Hosts with no room for the assets now decline the session (T2700), so it could not be created. It is created with the large limit, and the small hosts are restarted with theirs. The demands are kept. With this set-up `58693543` serves `both_followers` between failures, so **that no longer shows the stall**. It now also demands every input within 2 s for 20 s, no refusal, and at most three bases. `58693543` fails only the last, with 54. Hosts that are emptied too do stall it, and stall this build as well, which is T3370 |
 | T2705's case | Its set-up failed if the machine stalled during the burst. The client now has at most seven inputs waiting, so no backlog can outlast it. In place of the two checks of the clock, the set-up checks that the estimate is over twice the hosts' limit. The demand is unchanged |
 | `the_buffer_is_compacted_once_most_of_it_is_settled_and_then_given_back` | It named the capacity of one buffer, which allowed twice the items and 256 KiB. Its replacement allows the items and 192 KiB, after each of 200 steps, and also checks every item |
 | Tests of `in_the_way`, `MemoryBudget`, sizes after a restart, and unloaded assets | They pass or read a `Charge` or an `AssetPack` in place of a number. Values and demands are the same |

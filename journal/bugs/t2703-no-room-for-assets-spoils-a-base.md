@@ -3,7 +3,7 @@ Fixed. **T2703: a follower with no room for an app's assets distrusts its sound 
 - **Trigger.** A host that is smaller or fuller than the source's, and no spare.
 - **Cause.** `Finder::load_assets` in `host/src/bundles/find.rs` does not set `refused_bytes`, so the copy reports `Failed` and not `LacksMemory`. `Member::invalidate_copy` then distrusts the base, and the disk no longer counts towards an acknowledgement.
 - **Fix.** The copy reports `LacksMemory`, after the assets have been put on the disk, since that goes on counting towards acknowledgements. So does a copy for which the machine itself has no memory, in a replay or while it reads a base.
-- **Left alone.** A disk with no room for the assets still gets its base distrusted. That disk cannot rebuild the session, so it must not count.
+- **Left alone.** A host that joins later and never has a copy still does not count ([T3370](t3370-joiner-without-a-copy-never-counts.md)). A disk with no room for the assets still gets its base distrusted. That disk cannot rebuild the session, so it must not count.
 - **Cost.** None.
 - **Tests.** The case. Since T2700's fix the small hosts decline the session, so it now lowers their limits afterwards.
 
