@@ -10,4 +10,7 @@ Found by a model, on real processes at `58693543`.
 
 The reference load fits that window, but can fall behind on the same path too. Its worst input took 0.4 s in eight runs of ten, and over 1 s in two. It took 2.5 s in one more, while the hypervisor withheld a sixth of the time. That was not traced. It was the case's control, which now has the same video on a short path.
 
+With the fix, the worst input usually takes 0.55 s, while the window first grows. A key frame can still wait for one more round trip. But on a machine with three times as much work as cores, it took 1.5 s in one run of eight, which failed the case, and 1.2 s in another.
+In the second the client fell behind for 2 s in mid-run, and caught up. The hypervisor withheld a sixth of the first. Stalls of up to 400 ms do not repeat that in virtual time, and it was not traced.
+
     audit/cases/run T2744
