@@ -9,11 +9,15 @@ use crate::stage::{Link, Stage};
 /// The client has been unheard for five seconds. Entries reach host 2 over a link with this much to spare, and
 /// commits do not wait for them.
 fn reopening(bytes_per_ms: usize) -> Stage {
+    reopening_after(5000, bytes_per_ms)
+}
+
+fn reopening_after(outage_ms: u64, bytes_per_ms: usize) -> Stage {
     let mut stage = Stage::serving();
     (stage.payload, stage.link) = ("x".repeat(2000).leak(), Some(Link::new(2, bytes_per_ms)));
     stage.run(500);
     stage.out_of_range = vec![0, 1, 2, 3, 4, 5];
-    stage.run(5000);
+    stage.run(outage_ms);
     assert_eq!(stage.refusals.len(), 1);
     stage.out_of_range.clear();
     stage.link.as_mut().unwrap().waits.clear();
@@ -49,15 +53,17 @@ fn a_backlog_is_soon_gone_where_there_is_room() {
     assert!(took < 500, "{took} ms");
 }
 
-/// The client offers 500 inputs a second, and 2,500 are waiting.
+/// The client offers 500 inputs a second, and 10,000 are waiting, so its floor is 1,250.
 #[test]
 fn a_backlog_that_does_not_fit_is_held_to_its_floor_and_catches_up_once_it_does() {
-    let mut stage = reopening(500);
+    let mut stage = reopening_after(20_000, 500);
     stage.run(1000);
     let before = stage.acknowledged;
     stage.run(2000);
     let a_second = (stage.acknowledged - before) / 2;
-    assert!((750..950).contains(&a_second), "{a_second} inputs a second");
+    assert!((1150..1350).contains(&a_second), "{a_second} inputs a second");
+    stage.run(5000);
+    assert!(stage.backlog() > 2500, "{}", stage.backlog());
     stage.link.as_mut().unwrap().bytes_per_ms = 300_000;
     let took = catch_up(&mut stage);
     println!("{took} ms");
