@@ -424,7 +424,7 @@ A new story demands no repeat before 5 s of silence and one within 5.6, after no
 ## A backlog that does not fit its link
 
 `a_backlog_that_does_not_fit_is_still_served_steadily_and_catches_up_once_it_does` demanded that a paced backlog grow for 8 s while one follower's link was too thin, which is [T2740](bugs/t2740-wandering-delay-starves-a-backlog.md).
-`…_is_held_to_its_floor_and_catches_up_once_it_does` has the same link. It demands 750 to 950 inputs a second of a client that offers 500, so it fails without the floor and without the pacer. Its limit on catching up is unchanged, but the backlog is by then smaller.
+`…_is_held_to_its_floor_and_catches_up_once_it_does` has the same link. It demands 1,150 to 1,350 inputs a second where the floor is 1,250. A second reading found its first version weaker on catching up. As that proposed, the outage is now 20 s, so over 2,500 inputs still wait after 8 s on the thin link, and must be gone in the same 4 s.
 
 ## The limit on waiting inputs
 
