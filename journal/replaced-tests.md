@@ -154,7 +154,7 @@ Two testers who wrote none of them found these less strict:
 - The simulator's timing of a power cut skips clients that have an excuse.
 - T906's case does not check how many inputs `most_waiting` left out, so on a slow machine it can pass with too little to replay.
 
-Nobody else has checked the advisory mark on T12's `with_inputs_that_take_half_a_second_each`. The simulator's wider excuse for a closing log [has been judged](simulator-excuses.md#the-excuse-for-a-closing-log).
+The advisory mark on T12's `with_inputs_that_take_half_a_second_each` is **weaker**, by a later reading: the case was right, and now gates nothing. A story that has that refusal in every run would be as strict. The simulator's wider excuse for a closing log [has been judged](simulator-excuses.md#the-excuse-for-a-closing-log).
 - O1541's case expected more service after the refused close. A plain close of a saved session stops it, so the case now demands that the last save has the note.
 - `diverged_source_ends_a_session` gives `--accept-divergence` once a plain restore has refused, and now also counts the restored inputs.
 
@@ -381,7 +381,8 @@ It demanded that a dependent one is dropped. If the session has no input of that
 ## H425's case
 
 It failed once in CI, and in none of 18 further runs. The logs show that it killed the source while the crew was joint, under 0.1 s after the host that it had killed before became a voter again. One of the three outgoing voters was left, so there was no election and no connection could be served.
-Its set-up waited only for three bases, which come earlier. It now waits until that repair is over. The fault, the demand and the 15 s are as they were. Nobody else has checked this change.
+Its set-up waited only for three bases, which come earlier. It now waits until that repair is over. The fault, the demand and the 15 s are as they were.
+A second reader found it as strict: that kill was a second loss during a repair, after which a refusal is allowed, and the case is not about that.
 
 ## O2805's test, and T2731's cases
 
@@ -450,4 +451,4 @@ A model that wrote none of them read each difference, and ran nothing. The secti
 | Sizes after a restart, and unloaded assets | Their types changed | Yes. The other tests of memory were not read line by line, and lost no assertion |
 | Not listed above: `a_wait_for_a_note_is_not_taken_for_a_queue`, `lateness_sweep`, `any_client`, the relay's addresses, and the runner's wait for a calm machine | No | Yes. Each keeps its old forms and demands, and the runner only starts a case later |
 
-At `1a53a1cf` the page's tests still lack their old limits on time. O1720's control is still weaker, since more readings did not help. Where it cannot have its own share it should count as having decided nothing, and not as passed.
+The backlog's story has since been made as strict, and the page has that test without `--other-station`. The page's other tests still lack their old limits on time. O1720's control is still weaker, since more readings did not help. Where it cannot have its own share it should count as having decided nothing, and not as passed.
