@@ -31,5 +31,18 @@ Without the fix, `the_pool_shrinks_again_after_a_peak` finds four files where on
 
 `audit/cases/run cost_grows_with_age` decides nothing, and is no measurement of promise 14. Its disk grew by 1.37 and 1.50. Its early period falls in the first two minutes, in which disk use is still rising in the long runs too.
 
+## With small states
+
+`long-haul-bare.toml` ran whole at `614efd21`, with its files in memory, on a machine that other work kept full. All 630,000 inputs were served through 4,002 handovers, with no refusal.
+Processor time grew by 0.98, link bytes by 1.00, memory by 1.05 and open files by 1.00. So the 22% that processor time had grown by in one earlier run did not recur. The pause rose by 14 ms, which that machine cannot judge.
+
+**Disk grew by 3.1, and that is open.** Logs and bases stayed at about 600 MiB. The pool grew by 1 MiB a second until it met its limit of 2 GiB, and a short run showed that its files are all of about 4 MiB.
+The cause was not traced. There are two candidates in the code:
+
+- A base of this size may overwrite a pooled segment, and lengthen it. The log takes only files of exactly a segment's size, so it makes another.
+- A log that has no spare ready creates a segment without asking the pool, and gives it to the pool later.
+
+In either case files arrive faster than the rule of 12 frees them. A pool that frees one file for each that a log creates would cover both.
+
 ## Attacks
 None yet.
