@@ -193,7 +193,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [The labs of a fleet](labs.md) | They share one secret, authenticate all that they exchange, and can rejoin a run |
 | [Running the 600 sessions](fleet-600.md) | One run on 216 machines served every input safely, and missed the limits on the pause, on catching up and on refusals |
 | [That run's figures](fleet-600-figures.md) | Its targets, machines and command |
-| [The 600, after the work on limits](the-600-again.md) | Moves away from a slow host decide the pause, and the threads that clients wait for should go first |
+| [The 600, after the work on limits](the-600-again.md) | All are served, with half the refusals and a third of the pause, on worse machines. Starved ground machines have nearly all that is left |
 | [One cell for each machine](cell-per-machine.md) | Each machine is a cluster of one cell, and machines share only the links and their bookings |
 | [The app's half of the cost](the-apps-half.md) | NaNs are checked only where they show, small loops are unrolled, and long sums stay in registers |
 | [What a replay costs](what-a-replay-costs.md) | Four fifths of it is the app's own code. Nothing that keeps three copies saves much |
