@@ -67,7 +67,7 @@ That collapse needed ground machines that the hypervisor starved for minutes, an
 **Method.** [The same command](where-the-time-goes-at-full-size.md#method) on as many machines, although `statite plan` asks for 255. First `fleet-150.toml` runs on 54 machines, as in step 1, and the 216 are borrowed only if it does not collapse.
 The two cost 40 and 345 core-hours. Their reports are in [fleet-150-again](../docs/results/fleet-150-again) and [fleet-again](../docs/results/fleet-again).
 
-**The 150 did worse than in step 1, on other machines:** 27 refusals, a pause of 225 ms at p95 and a control of 211. From about 80 s on, one ground machine with a station of the largest site lost 40 to 50% of its time, and every refusal that no fault explains was of its sessions.
+**The 150 did worse than in step 1, on other machines:** 27 refusals, a pause of 225 ms at p95 and a control of 211. From about 80 s on, one ground machine with a station of the largest site lost 40 to 50% of its time, and all nine refused sessions were its own.
 There were 2 moves for slowness, where step 1 had 12, and 8 for being unheard. No input waited over 3.9 s, and no session moved more than three times. We took that for no collapse. No run compares the two commits on a starved machine.
 
 ### Where the time goes
@@ -102,7 +102,7 @@ Each column is one run, on different machines. Times are in ms unless stated.
 
 The run fails the lab's own check, as the earlier one did: the relay fell behind, and six machines fell silent unarranged. Three successors were hot late. The partition met only two sessions. The bare path's threads do not go first, as hosts' now do.
 
-**The refusals.** Faults explain 89. Each of the other 220 came while one of its session's machines was losing over a tenth of its time. That says little, since only 61 of the 1,855 pauses had no saturated machine.
+**The refusals.** The report lists at most four for a session, and so has 220 of the 309, of all 93 sessions. No fault explains them. Each came while one of its session's machines was losing over a tenth of its time. That says little, since only 61 of the 1,855 pauses had no saturated machine.
 This says more: 196 of the 220 came while the session's ground machine was losing over 30%, which ground machines did for 9% of the run. The median was 57%. Five machines had 188 of them.
 
 **The pause.** A move by plan pauses no longer than a second with no move, 200 against 206. The other 180 come from the 13% of moves that flee a stall, and whose pause is mostly that stall. So what stands in the way is, in order:
