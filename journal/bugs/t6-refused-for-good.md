@@ -116,3 +116,10 @@ Waiting longer for followers was tried on those four seeds, and not kept. These 
 
 The silences came from Raft, which sends a follower's whole backlog at once, with heartbeats behind it. A follower that is behind across thin links now has only a round trip and 100 ms of the link's bytes in flight (`member/consensus/thin_links.rs`).
 The case `followers_behind_full_links` runs the draw with 20 seeds. About one in three failed without that rule, and none does with it and [the price of load](../pricing-load.md).
+
+## A source waited for votes that could not move
+
+Seed 3 of that case stranded a session at `1a53a1cf`. Its source had set, and a hot voter in range had the whole log 3 s before the source flew out of reach. But fix 11 has the votes move before the fence, and both newcomers' logs were held up on full links. So it never fenced.
+A source now waits for that only until 2 s of reach are left. The successor then fed the newcomers on its own side, and had moved the votes in 0.7 s. That session is refused for 1.2 s, in place of for good.
+
+The first guess was that the guard against stranding is off while the advised successor has no base. That is so, but watching another host then changed nothing, and it was not kept. What fills the links more often than before is [T3431](t3431-full-links-refuse-more-often.md).

@@ -12,6 +12,8 @@ use crate::{HostId, Index, MemberId, Time};
 
 /// For the changes of crew and the fence, once the log has crossed.
 const MOVE_WITHIN: Duration = Duration::from_secs(3);
+/// If the votes have not moved with this much reach left, the source fences, and its successor moves them.
+pub(super) const LEFT_TO_A_SUCCESSOR: Duration = Duration::from_secs(2);
 /// A successor that was merely held up catches up in less, and its pace says nothing until then.
 const DUE_FOR: Duration = Duration::from_secs(1);
 /// With more reach left than this once the log has crossed, the stop was early, and turns run again.
