@@ -235,7 +235,8 @@ impl World {
             self.network.impose(Rule { from, to, packet_fault: PacketFault::Hold, only: None, until });
             for at in 0..self.sessions.len() {
                 if self.survey(self.sessions[at].id).source().is_some_and(|it| it.0 == source) {
-                    self.sessions[at].called_unheard = self.sessions[at].called;
+                    let session = &mut self.sessions[at];
+                    session.called_unheard = (session.oracle.answered(), session.called);
                 }
             }
         }

@@ -58,7 +58,7 @@ pub struct History {
     pub jobs: JobHistory,
     pub calls: CallHistory,
     started: bool,
-    answered: Seq,
+    pub(super) answered: Seq,
     /// Turns that one host could not finish, and that no other has run since.
     attempts: Vec<(Event, HostId)>,
     /// Since the last suspension was lifted.

@@ -118,6 +118,11 @@ impl Oracle {
         self.history.effects.last()
     }
 
+    /// The last effect whose answer is known to be committed.
+    pub fn answered(&self) -> Seq {
+        self.history.answered
+    }
+
     pub fn jobs(&self) -> &jobs::JobHistory {
         &self.history.jobs
     }

@@ -24,8 +24,9 @@ pub(crate) struct Session {
     pub sink: Sink,
     /// The last effect that any host has called, or the one before if that call was lost.
     pub called: Seq,
-    /// The last that had been called when its source heard no other host.
-    pub called_unheard: Seq,
+    /// Those after the first and through the second had no committed answer while their source heard no other host, and
+    /// have not been called again since.
+    pub called_unheard: (Seq, Seq),
     /// Set once the session has been asked to end, or is about to be.
     pub planned_end: Option<PlannedEnd>,
     /// From when the operator asks for a close, and whether by force.
@@ -66,7 +67,7 @@ impl Session {
             oracle,
             sink: Sink::default(),
             called: Seq(0),
-            called_unheard: Seq(0),
+            called_unheard: (Seq(0), Seq(0)),
             planned_end: None,
             closes: None,
             unconfirmed_since: None,
