@@ -14,7 +14,25 @@ A temporary line in the log gave each move's reason, and the limping rule's sums
 | `plane-pass` on 11 cores, 70 s | 0 | 356 for being unheard, [in an earlier run](staggering-crews.md) | 1, and 3 for limping. **988 elections and 1,261 refusals** |
 
 Far more was stolen in two of the runs before, so only `dense` is a fair pair. The runs after lack the rules for saturation and for idle clients.
-`source-loss` for 75 s and `station-faults` for 70 s refused nobody before the changes. No scenario was run whole, and `faults.toml` not at all.
+`source-loss` for 75 s and `station-faults` for 70 s refused nobody before the changes.
+
+## Whole runs
+
+One each, with all of these rules and [the pacer's floor](a-backlog-always-drains.md). Every input was served, and every verdict is `FAILED`. No run had a move for being unheard.
+
+| Scenario, seed | Stolen | Moves for slowness | Refusals |
+|---|---|---|---|
+| `source-loss`, 93004 | 2 | 0 | None |
+| `limping`, 93003 | 113 | 9 | **6**, at one fault. A repeat with 2 s stolen had 7, at the same fault |
+| `uneven`, 93005, only 90 s | 1 | 0 | **3**, of two sessions. One session made three planned moves, where two are allowed |
+| `faults`, 93001, on 23 cores | **4,605** | 1 | **310**, with 64 findings against promise 11. Inputs waited for up to 130 s, and 1,410 hosts were passed over as stalled |
+| `station-faults`, 93002, on the other 9 at the same time | The same | 0 | **3**, 7 s after a station was killed |
+
+The last two shared a disk, on a machine that lost a sixth of its time, so they say nothing of a quiet one. But `faults.toml` did make things worse there: it sent 1,865 bases. By reading, the grace for a late crew does not see slow disks. That is the next thing to trace.
+
+**The refusals in `limping.toml` come from having no hot standby.** A stutter made sessions leave host 3, and their new source removed it from their crews as silent. It was the only other host in range.
+In the session that was traced, it was invited back 5 s later, dropped again as stalled after 0.3 s, and kept out for 3 s more. Its new base then took 8.4 s, and the source was cut off 5 s into that.
+So a fault that has ended leaves no standby for 11 s, where the scenario allows 6 to 8. Keeping the only other host in range in the crew, or its base and log for longer, was not tried.
 
 ## What was wrong, and the rules
 
@@ -58,4 +76,3 @@ The rule for a late crew has no test of its own, and its share of the 356 is not
 - On a third of the cores the lab's relay was up to 0.6 s late and dropped packets, and elections follow. That was not traced.
 - In `dense.toml` one host is swamped for some seconds while the killed one is seeded again. Its sessions now stay, and the worst input was later.
 - A source that is lost while a follower's disk syncs every 10 to 310 ms costs at most 0.43 s in virtual time, and no refusal. The refusals 6 s later that one workload had shown did not appear.
-- The five refusals in `limping.toml` came when a source stopped hearing, 3 s after another fault. The scenario leaves 6 to 8. They were not traced.

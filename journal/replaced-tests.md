@@ -419,7 +419,7 @@ A new story demands no repeat before 5 s of silence and one within 5.6, after no
 ## The count of `half-pass.toml`, and the simulator's repeated effects
 
 - `half-pass.toml` expected 750 handovers, a figure copied from `plane-pass.toml`, whose 200 sessions make 800. Its own 100 sessions can make only 400, so it could never pass. It expects 375, the same share.
-- In a calm seed the simulator forbade any repeat of an effect, although its own burst cuts a source off for 300 ms ([T5](bugs/t5-failing-seeds.md)). A repeat is now allowed only of effects that had been called by the end of that. All later ones, and those of other sources, are checked as before.
+- In a calm seed the simulator forbade any repeat of an effect, although its own burst cuts a source off for 300 ms ([T5](bugs/t5-failing-seeds.md)). One repeat is now allowed of each effect that had no committed answer as that began, and was called by its end. All others are checked as before. A second reader had found a first version weaker, since it let every earlier effect repeat.
 
 ## A backlog that does not fit its link
 

@@ -19,3 +19,6 @@ A stall in the seconds in which the backlog is being run can still fail the case
 
 ## Test
 `statite run scenarios/station-faults.toml` failed. It needs a whole machine for 11 minutes, so CI has only `jitter_alone_never_lets_a_backlog_grow_for_a_whole_second` and `audit/cases/run T1733`, which now pass.
+
+## Whole runs since
+[Both refused clients again](../moves-at-the-limits.md#whole-runs), 310 and 3 times, on a machine that they shared and that lost a sixth of its time. `limping.toml` refuses six on a quiet one, while its only standby is being seeded again.

@@ -87,7 +87,8 @@ A model ran 8,000 seeds from 71300000000, and eight failed. None loses an input,
 Two have since been traced, with that build.
 
 - **The effect that was called again had a fault behind it.** To make outputs pile up, the simulator's burst holds every packet from other hosts to the source for 300 ms. Timeouts are now shorter than that, so the followers elected another source, which could not reach the first, and called its last effect again under the same key.
-  That is as promised. The check had not counted the held packets as a fault. It now allows a repeat only of effects that had been called by the time such a source could hear again.
+  That is as promised. The check had not counted the held packets as a fault. It now allows one repeat of each effect that had no committed answer when the packets were first held, and was called by the time that they arrived.
 - In 71300006568 the voter that is being removed wins, and a second election is needed, as in 930089644 above.
 
-After [the changes to moves](../moves-at-the-limits.md), one of 3,000 seeds from 81000000 failed: in 81000683 a client is refused after a single fault.
+After [the changes to moves](../moves-at-the-limits.md), one of 3,000 seeds from 81000000 failed: in 81000683 a client waits 1.76 s for a place in a full session. Its admission clears that reason, and its refusal falls due 36 ms later, as `unreachable`. That is not fixed.
+Of 12,500 more, from 0, 82000000 and 83000000, one failed: [T3383](t3383-two-crews-share-a-learner-and-a-term.md).
