@@ -162,6 +162,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [What the farm's slowest inputs are made of](the-farms-tail.md) | The shared disk, a saturated live thread and the machine's host. Two remedies were reverted |
 | [Speed against `58693543`](speed-against-58693543.md) | Three pairs each of the farm and the plane pass: cheaper stations, and no shorter pause. Each change by itself |
 | [Merging the work on speed](speed-and-wrong-answers-merged.md) | What CI found, why fixed seeds are a weak gate, and thin link-time optimisation |
+| [Merging the work on limits](merging-the-work-on-limits.md) | What CI found, what waits in history, and what was left alone |
 | [Where the time goes at full size](where-the-time-goes-at-full-size.md) | The 150 and the 600 with stations: threads mostly wake, send and wait |
 | [Where the time goes](where-the-time-goes.md) | Processor time, waiting and the phases of a handover, beside their limits, at the largest size of one machine |
 | [Details moved from the manual](details-moved-from-the-manual.md) | Tuning that the pages for apps' authors used to describe |
