@@ -3,7 +3,7 @@ that the session is loading, or that its base and log are gone."""
 
 import os
 
-from harness import Cluster, case, demand, expected_to_fail, need, say, wait, wait_for
+from harness import Cluster, case, demand, need, say, wait, wait_for
 from large_assets import files, must_read, reader
 
 
@@ -35,7 +35,6 @@ def lose_a_part(hosts):
 
 
 @case("O2944", seconds=30)
-@expected_to_fail("no command named the lost asset")
 def on_every_host():
     lose_a_part([0, 1, 2])
 

@@ -303,6 +303,12 @@ impl SessionSurvey {
         self.state().map_or(if self.source().is_some() { "loading" } else { "sourceless" }, State::name)
     }
 
+    /// Whether no member that answers has all of the app on its disk, and none has a copy that runs.
+    pub fn has_lost_its_app(&self) -> bool {
+        let mut members = self.holders.iter().filter(|(_, held)| held.role != Role::Recovered).peekable();
+        members.peek().is_some() && members.all(|(_, held)| held.lacks_bundle && held.state.is_none())
+    }
+
     /// Whether it can emit anything new without an operator's intervention.
     pub fn may_run(&self) -> bool {
         let is_stopped = |state: Option<&State>| {

@@ -87,6 +87,10 @@ pub enum ArchiveError {
     Changed(HostId),
     #[error("no host that answers holds a base and the log after it; try again when more of them do")]
     NoHolder,
+    #[error(
+        "each of its hosts that answers has lost the app's bundle or a part of its assets; `statite deploy` that version again, and then save"
+    )]
+    LostApp,
     #[error("no source confirms that a save would lack nothing, so the session is kept; try again")]
     Unconfirmed,
     #[error(

@@ -89,7 +89,13 @@ impl Archive {
         base_host: Option<HostId>,
         will_do: fn(End) -> bool,
     ) -> Result<Saved, ArchiveError> {
-        self.fill(|| self.try_plans(operator, session.clone(), base_host, will_do))
+        let saved = self.fill(|| self.try_plans(operator, session.clone(), base_host, will_do));
+        saved.map_err(|error| match error {
+            ArchiveError::NoHolder | ArchiveError::Host(_) if session.has_lost_its_app() => {
+                ArchiveError::LostApp
+            }
+            error => error,
+        })
     }
 
     pub(super) fn fill(

@@ -122,6 +122,10 @@ pub fn waits_for(session: &SessionSurvey) -> Option<String> {
         Some(State::Restoring) => {
             "`session restore` to make it the one copy of its state that may run".into()
         }
+        None if session.has_lost_its_app() => format!(
+            "its app, version {:.8}, since each of its hosts that answers has lost the bundle or a part of its assets",
+            blake3::Hash::from(session.status().bundle).to_string()
+        ),
         None if session.source().is_some() => "its source to load its state".into(),
         None => "a majority of its crew to elect a source".into(),
     })
@@ -147,6 +151,9 @@ pub fn stuck_call(session: &SessionSurvey) -> Option<String> {
 }
 
 pub fn advice(session: &SessionSurvey) -> Option<&'static str> {
+    if session.has_lost_its_app() {
+        return Some("`statite deploy` that version again");
+    }
     if session.state().is_none() && session.source().is_none() {
         return Some(
             "if that takes more than seconds, start its crew's hosts; if two are gone for good, `session save`, \
