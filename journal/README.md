@@ -39,6 +39,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Restoring a saved session](restoring.md) | The operator's machine replays the save and uploads an ordinary base |
 | [Names in the cluster file](stable-names.md) | Sites and hosts have stable names, and an edit that would change their meaning is refused |
 | [Commands on many sessions](many-sessions.md) | Each session goes through the command for one, and a second run carries on |
+| [Dialling on slow links](dialling.md) | TLS records fit in a packet, a client's patience lasts until the link is steady, and probes back off |
 | [Checking any client](checking-any-client.md) | A suite drives it through lines of text, against real stations. A client in C# passes it |
 | [An HTTP API](http-api.md) | It has a credential of its own, and calls what the commands call. Stations remember each request to create a session |
 | [Watching a fleet](watching-a-fleet.md) | The console asks what `status` asks, and says how old and how whole its answer is |
@@ -54,6 +55,7 @@ and [docs/results](../docs/results/README.md) has the latest figures.
 | [Names and closes on hosts](names-and-closes-on-hosts.md) | Hosts outside a crew keep its name and remember its forced close, in case the stations go back. Copies of tombstones failed |
 | [A listing's time](a-listings-time.md) | Kept names are checked in one round with time of its own, and why the API's credential may drop them |
 | [Checking seeded copies](checking-seeded-copies.md) | The source logs digests of its whole state, in parts, whenever the voters have changed |
+| [One account of memory](one-account-of-memory.md) | States, ledgers and assets are added up in one place, and ledgers share what is left as queues share a buffer |
 | [One account](one-account.md) | A close, a save and a restore read one list of what has left a session, and one of what it owes |
 | [One path and three answers](one-path-and-three-answers.md) | A command for many sessions runs the single one, and a lookup can answer that it does not know |
 | [True results](true-results.md) | The ledger alone says which calls and jobs are open, and no answer is believed that a running request could explain |
