@@ -423,6 +423,7 @@ export class Session {
         if (this.position.check !== undefined && this.position.check !== checksum(this.position))
             delete this.position.seal;
         delete this.position.check;
+        delete this.position.empty;
         this.keptBytes = cost(this.position.unacknowledged);
         const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
         if (unserved < 2 * REFUSE_MS)
@@ -469,6 +470,8 @@ export class Session {
         this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
         this.position.unservedMs = since === undefined ? undefined : performance.now() - since;
         this.position.check = checksum(this.position);
+        const { acknowledged, unacknowledged } = this.position;
+        this.position.empty = unacknowledged.flatMap((input, place) => (input.length === 0 ? [acknowledged + place + 1] : []));
         return this.position;
     }
     takeToken(token) {
@@ -795,15 +798,17 @@ function joined(parts, last) {
     }
     return whole;
 }
-function checkedInputs({ served, acknowledged, outputs, digest, unsettled, unacknowledged }) {
+function checkedInputs({ served, acknowledged, outputs, digest, unsettled, unacknowledged, empty }) {
     const isCount = (count) => Number.isSafeInteger(count) && count >= 0;
-    const hasCounts = [acknowledged, outputs].every(isCount) && Array.isArray(unsettled ?? []);
+    const hasCounts = [acknowledged, outputs].every(isCount) && [unsettled, empty].every((it) => Array.isArray(it ?? []));
     if (typeof served !== "boolean" || !hasCounts || !/^[0-9a-f]{16}$/i.test(digest) || !Array.isArray(unacknowledged)) {
         throw new TypeError("a position must be what `close` returned, or a copy of that");
     }
+    const knownEmpty = new Set(empty);
     return Array.from(unacknowledged, (stored, place) => {
         const input = storedBytes(stored);
-        if (input && input.length <= MAX_PAYLOAD)
+        const hasLostBytes = empty && input?.length === 0 && JSON.stringify(stored) === "{}" && !knownEmpty.has(acknowledged + place + 1);
+        if (input && input.length <= MAX_PAYLOAD && (input === stored || !hasLostBytes))
             return input;
         throw new TypeError(`input ${acknowledged + place + 1} of the position is not a list of at most ${MAX_PAYLOAD} bytes`);
     });

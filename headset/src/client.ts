@@ -155,6 +155,8 @@ export interface Position {
   /** The inputs that have been reported as pending, and not yet as settled. */
   unsettled?: number[];
   unacknowledged: Uint8Array[];
+  /** The numbers of those that were empty at the close. JSON makes `{}` of these, but also of an `ArrayBuffer` with any bytes. */
+  empty?: number[];
   /** The number of the last transient output on each track. */
   transients?: Record<number, number>;
   /** The `Date.now()` since which inputs have waited without service, if they have. */
@@ -656,6 +658,7 @@ export class Session {
     // With its seal, a damaged count would pass for proof that the session has lost something, and stop it for everyone.
     if (this.position.check !== undefined && this.position.check !== checksum(this.position)) delete this.position.seal;
     delete this.position.check;
+    delete this.position.empty;
     this.keptBytes = cost(this.position.unacknowledged);
     const unserved = Date.now() - (position?.unservedSince ?? -Infinity);
     // The time in which no client ran says nothing of the hosts. After this long, nor does the wait before it.
@@ -712,6 +715,8 @@ export class Session {
     this.position.unservedSince = since === undefined ? undefined : Date.now() - (performance.now() - since);
     this.position.unservedMs = since === undefined ? undefined : performance.now() - since;
     this.position.check = checksum(this.position);
+    const { acknowledged, unacknowledged } = this.position;
+    this.position.empty = unacknowledged.flatMap((input, place) => (input.length === 0 ? [acknowledged + place + 1] : []));
     return this.position;
   }
 
@@ -1060,15 +1065,17 @@ function joined(parts: Uint8Array[], last: Uint8Array): Uint8Array {
 }
 
 /** Checks a position that may have been in storage, and returns its inputs. */
-function checkedInputs({ served, acknowledged, outputs, digest, unsettled, unacknowledged }: Position): Uint8Array[] {
+function checkedInputs({ served, acknowledged, outputs, digest, unsettled, unacknowledged, empty }: Position): Uint8Array[] {
   const isCount = (count: number) => Number.isSafeInteger(count) && count >= 0;
-  const hasCounts = [acknowledged, outputs].every(isCount) && Array.isArray(unsettled ?? []);
+  const hasCounts = [acknowledged, outputs].every(isCount) && [unsettled, empty].every((it) => Array.isArray(it ?? []));
   if (typeof served !== "boolean" || !hasCounts || !/^[0-9a-f]{16}$/i.test(digest) || !Array.isArray(unacknowledged)) {
     throw new TypeError("a position must be what `close` returned, or a copy of that");
   }
+  const knownEmpty = new Set(empty);
   return Array.from(unacknowledged, (stored, place) => {
     const input = storedBytes(stored);
-    if (input && input.length <= MAX_PAYLOAD) return input;
+    const hasLostBytes = empty && input?.length === 0 && JSON.stringify(stored) === "{}" && !knownEmpty.has(acknowledged + place + 1);
+    if (input && input.length <= MAX_PAYLOAD && (input === stored || !hasLostBytes)) return input;
     throw new TypeError(`input ${acknowledged + place + 1} of the position is not a list of at most ${MAX_PAYLOAD} bytes`);
   });
 }

@@ -272,6 +272,17 @@ test("what is not a position is refused at once", (t) => {
   }
 });
 
+test("an input whose bytes JSON has lost is not taken for an empty one", (t) => {
+  const world = served(t);
+  world.session.send(Uint8Array.of(1, 2, 3));
+  const position = world.session.close();
+  const [input] = position.unacknowledged;
+  for (const unacknowledged of [[input.buffer], [input, input.buffer]]) {
+    const stored = JSON.parse(JSON.stringify({ ...position, unacknowledged }));
+    assert.throws(() => new Session("ws://terminal", "token", {}, stored).close(), { name: "TypeError", message: /of the position/ });
+  }
+});
+
 /** The clocks go on while no timer or handler runs. */
 function busy(t, ms) {
   const before = performance.now;

@@ -7,6 +7,8 @@ numbered keys, an array, and a `Buffer`'s. It checks every field, and throws a `
 
 **Not chosen.** A `toJSON` that writes base64 would be a seventh of the size. But a copy made by spreading or by `structuredClone` loses the method, so the plain forms must be read anyway.
 
-**Left alone.** The checksum covers the counts and the digest, and not the inputs. An `ArrayBuffer` that a caller has put there itself becomes `{}`, which reads as an empty input.
+An `ArrayBuffer` that a caller had put in the position became `{}` in JSON, and ran as an empty input. A position now lists the inputs that are empty, and any other `{}` is a `TypeError` (`client.test.js`).
+
+**Left alone.** The checksum covers the counts and the digest, and not the inputs. A position that `58693543` closed does not list its empty inputs, so there any `{}` is taken for one.
 
     audit/cases/run position_through_json
