@@ -67,18 +67,23 @@ impl<A: App> Runner<A> {
     pub fn replay<'a>(
         &mut self,
         job: u64,
+        checks_void_through: crate::Index,
         entries: impl Iterator<Item = &'a Entry>,
         measure: impl FnOnce(&A, u32) -> Usage,
     ) -> Option<JobReport> {
         let machine = self.machine.as_mut()?;
+        machine.checks_void_through = checks_void_through;
         let report = match entries.map(|entry| machine.replay(entry)).collect::<Result<Vec<_>, _>>() {
             Ok(outcomes) => {
                 let usage = measure(&machine.app, outcomes.iter().map(|outcome| outcome.turns).sum());
                 CopyReport::Replayed { outcomes, usage }
             }
             Err(divergence) => {
-                self.machine = None;
+                let lacks_memory = self.machine.take()?.app.lacks_memory();
                 match divergence.is_hosts_fault {
+                    true if lacks_memory => {
+                        CopyReport::LacksMemory { why: divergence.why, state_bytes: 0, ledger_bytes: 0 }
+                    }
                     true => CopyReport::Failed(divergence.why),
                     false => CopyReport::Diverged(divergence),
                 }
