@@ -410,12 +410,16 @@ impl Recovery {
 
     fn decide_recovery(&self, ctx: &mut Context, own: HeldLog) -> Option<Finding> {
         let me = ctx.host.id;
-        self.crew.electors().find(|member| member.host() == me)?;
+        // A host that is no voter re-forms nothing, and its log does not count. It must still know what to tell clients.
+        let is_voter = self.crew.electors().any(|member| member.host() == me);
 
         // Every host must answer, not just a majority. Any one disk may be old, and only another host's log can
         // reveal that.
         let mut logs = BTreeMap::from([(me, self.judged(own, &self.own.0, self.member))]);
         let mut ranks = BTreeMap::from([(me, self.own.0.rank_at(own.end))]);
+        if !is_voter {
+            (logs, ranks) = Default::default();
+        }
         let mut fresh = BTreeMap::new();
         let mut last_short = self.crew.short_of_a_disk.max(self.own.0.short_of_a_disk);
         for host in self.crew.electors().map(MemberId::host).filter(|&host| host != me) {

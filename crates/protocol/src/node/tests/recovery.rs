@@ -277,6 +277,17 @@ fn a_recovery_needs_a_majority_of_logs_in_each_half_however_short() {
     assert!(matches!(finds([nothing(1), nothing(2), empty(3)]), Some(Finding::Lost)));
 }
 
+/// O2904.
+#[test]
+fn a_learner_finds_out_that_too_few_disks_are_left_and_never_re_forms_the_crew() {
+    let finds = |second| {
+        let crew = Crew { learners: vec![member(0)], ..crew(at(1, 2), &[1, 2, 3]) };
+        Asker::new(crew, false).finds([disk(1, at(1, 8), true), second, nothing(3)])
+    };
+    assert!(matches!(finds(nothing(2)), Some(Finding::Lost)));
+    assert!(finds(disk(2, at(1, 8), true)).is_none());
+}
+
 #[test]
 fn a_recovery_needs_a_base_whose_log_joins_on_to_the_most_advanced() {
     let is_lost = |other| {
