@@ -35,7 +35,7 @@ pub fn message(data: &[u8]) {
             Message::Want => _ = Configuration::unsigned(first_file()).recall(known.offer()),
             Message::Offer(offer) => known = known.merge(&offer).unwrap_or(known),
             Message::Disk(_) | Message::Standing(_) | Message::Retirement(..) => {}
-            Message::InDoubt(_) | Message::NothingToPassOn => {}
+            Message::InDoubt(_) | Message::NothingToPassOn | Message::FirstDisk(_) => {}
         }
     }
 }

@@ -30,7 +30,7 @@ pub enum Message {
     /// Between the hosts of a cell. It is answered with `Proof`, after any `Have` that is due.
     Challenge(Challenge),
     Proof(Proof),
-    /// The sender's disk, between the hosts of the first cell. It is answered with `Standing`.
+    /// The sender's disk, between the hosts of the first cell. It is answered with `Standing`, or by a station with `FirstDisk`.
     Disk(DiskId),
     Standing(Box<Standing>),
     /// A `Have` for a host whose key the sender has retired. That host may know none of the keys since.
@@ -40,6 +40,8 @@ pub enum Message {
     InDoubt(bool),
     /// The host has taken every version of this station's that may have been confirmed.
     NothingToPassOn,
+    /// The first with which this station has known the host. Only a build that can read this names its disk to a station.
+    FirstDisk(DiskId),
 }
 
 /// Drawn at random by a host that starts with an empty disk.

@@ -80,6 +80,7 @@ pub(crate) fn keep(witness: &Witness, directory: &Directory, cluster: &Cluster) 
         witness.set_kept_damage(directory.has_kept_damage());
         let initialization = witness.initialization_to_store();
         witness.answers_for.store(directory);
+        witness.first_disks.store(directory);
         // First, or a new site's stations could restart as ones that were emptied.
         if !witness.has_lost_records()
             && let Err(failure) = directory.set_flag(RECORDS_LOST, false)

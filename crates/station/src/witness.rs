@@ -19,6 +19,7 @@ use statite_protocol::{
 use crate::comparison::AnswersFor;
 use crate::departures::Departures;
 use crate::error::StationError;
+use crate::first_disks::FirstDisks;
 use crate::link::{SiteLink, Vouches};
 use crate::records::Records;
 
@@ -59,6 +60,7 @@ pub struct Witness {
     pub(crate) stored_configuration: parking_lot::Mutex<Stamp>,
     pub(crate) departures: Departures,
     pub(crate) answers_for: AnswersFor,
+    pub(crate) first_disks: FirstDisks,
 }
 
 struct State {
@@ -108,6 +110,7 @@ impl Witness {
             stored_initialization: Initialization::Done.into(),
             departures: Departures::default(),
             answers_for: AnswersFor::default(),
+            first_disks: FirstDisks::default(),
         }
     }
 

@@ -4,7 +4,9 @@
 //! half of the hosts have, since every majority includes one of those.
 //!
 //! At its first start a host has confirmed nothing, and must count at once, or no cluster could begin. Its neighbours
-//! tell the two apart: each disk gets a random id, and they remember the first that they have seen of each host.
+//! tell the two apart: each disk gets a random id, and they remember the first that they have seen of each host. So do
+//! stations, in case those neighbours are emptied too. A host whose earlier disk only a station knows is in doubt as after a
+//! restart, and still counts.
 //!
 //! The one host that has given it all may have been on an old disk. So it stays *in doubt*, and is no second witness beside
 //! that disk, until it has compared with more than a bare majority, or with every host and station that is not revoked.
@@ -66,6 +68,8 @@ pub(super) struct CatchUp {
     id: HostId,
     disks: DiskIds,
     is_stored: bool,
+    /// It began on an empty disk, and no station has known an earlier one.
+    seems_new: bool,
     /// The peers that have answered.
     heard: BTreeSet<HostId>,
     /// The peers that had nothing which this host lacks, and whether each counted then.
@@ -81,6 +85,7 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn new(id: HostId, stored: Option<DiskIds>, file: &ClusterFile, now: Instant) -> Self {
         let is_stored = stored.as_ref().is_some_and(|it| it.revoked_before_doubt.is_some());
+        let seems_new = stored.is_none();
         let in_doubt = |mut disks: DiskIds| {
             disks.revoked_before_doubt.get_or_insert_with(|| file.revoked.hosts.clone());
             disks
@@ -101,6 +106,7 @@ impl CatchUp {
             stations: BTreeSet::new(),
             disks,
             is_stored,
+            seems_new,
             heard: BTreeSet::new(),
             compared: BTreeMap::new(),
             ask_at: now + ASK_EVERY,
@@ -153,6 +159,12 @@ impl CatchUp {
             if self.witnesses.add(peer, answer.is_in_doubt) {
                 (self.news_at, self.ask_at) = (now, self.ask_at.min(now + ASK_EVERY));
             }
+        }
+    }
+
+    pub fn on_first_disk(&mut self, first: DiskId, file: &ClusterFile) {
+        if first != self.disks.own && std::mem::take(&mut self.seems_new) && !self.disks.is_replacement {
+            (self.disks.revoked_before_doubt, self.is_stored) = (Some(file.revoked.hosts.clone()), false);
         }
     }
 

@@ -271,6 +271,7 @@ impl Gossip {
             (Message::NothingToPassOn, _) if let Peer::Station(station) = from => {
                 self.on_nothing_to_pass_on(station, endpoint)
             }
+            (Message::FirstDisk(first), _) if is_station => self.on_first_disk(first, endpoint),
             (Message::Proof(proof), _) if let Peer::Host(host) = from => {
                 self.contact.on_proof(host, proof, Instant::now())
             }
@@ -512,6 +513,7 @@ impl Gossip {
             Peer::Operator(_) | Peer::Api(_) => false,
         };
         if let Peer::Station(station) = peer {
+            self.name_disk_to_station(station, endpoint);
             self.tell_doubt(station, endpoint);
         }
         if is_concerned && endpoint.is_connected(peer) {

@@ -59,6 +59,21 @@ impl Gossip {
         self.decide(was_in_doubt, endpoint);
     }
 
+    pub(super) fn name_disk_to_station(&self, station: StationId, endpoint: &mut Endpoint) {
+        let peer = Peer::Station(station);
+        if self.may_count() && endpoint.is_connected(peer) {
+            let _ = endpoint.send(peer, LANE, Message::Disk(self.catch_up.disk()).encode());
+        }
+    }
+
+    pub(super) fn on_first_disk(&mut self, first: DiskId, endpoint: &mut Endpoint) {
+        let was_in_doubt = self.catch_up.is_in_doubt();
+        self.catch_up.on_first_disk(first, &self.cluster.file);
+        if self.catch_up.is_in_doubt() {
+            self.decide(was_in_doubt, endpoint);
+        }
+    }
+
     pub(super) fn on_nothing_to_pass_on(&mut self, station: StationId, endpoint: &mut Endpoint) {
         self.catch_up.on_nothing_to_pass_on(station);
         if self.catch_up.is_in_doubt() {
