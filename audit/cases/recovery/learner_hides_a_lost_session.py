@@ -1,6 +1,6 @@
 """Two of a crew's three disks are lost while it has a learner. It is then `lost`, and its clients are told `suspended`."""
 
-from harness import Cluster, apps, case, demand, expected_to_fail, say, still_sky, wait, wait_for
+from harness import Cluster, apps, case, demand, say, still_sky, wait, wait_for
 
 LEARNER, SURVIVOR, EMPTIED = 0, 1, (2, 3)
 
@@ -30,7 +30,6 @@ def lose_two_disks(has_learner):
 
 
 @case("O2904", seconds=25)
-@expected_to_fail("its client is told recovering")
 def beside_a_learner():
     lose_two_disks(has_learner=True)
 
