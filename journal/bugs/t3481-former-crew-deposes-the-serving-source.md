@@ -15,7 +15,7 @@ Open. **T3481: if a former crew and the crew that serves invite one host at the 
 - **Brought in by a fix?** No. `58693543` does the same.
 - **Suggested fix.** Keep the inviting crew's `reformed` in `Purpose::Joining`. `renew` repeats an offer only for the same value, and `on_welcome` demands it. The other crew gets an identity of its own, which `Offers::take` withdraws, so its messages reach nobody. That changes no message and no stored record.
 
-Found by a model. Both crews led one term in all five runs of the script, one of which was on `58693543`. They led none in the control, or when the former crew invited the host first.
+Found by a model. Both crews led one term in all four runs of the script whose terms were read, one of which was on `58693543`. They led none in the control, or when the former crew invited the host first.
 The script demands only that the session outlives its source, and prints the shared terms. Copy [it](../checks/t3480-former-crew-and-the-spare.txt) to `audit/cases/recovery/`, and then:
 
     audit/cases/run T3481
