@@ -20,6 +20,12 @@ These were finished or tried after the last full run began. `git cherry-pick` br
 | `1c8e3f16`, `8ae8d4c2` | O2944, and a wider search field in the console | Its case, the stories and the seeds passed |
 | `588e6df7`, `fd52c9f6` | O2904 | Its case passed. Its unit test has not been compiled |
 | `7d2db58d` | Stations remember each host's first disk, for S3061 | The case still fails, since it takes its backups within 0.1 s of the first change |
+| `66629047`, `cb1aa2f9` | The marked cases of O3441, O3442, O3444, T3440, T3443 and T3460 to T3462 | Each showed its bug three times. These are branches' tips, so take their files in `audit/cases` |
+
+## What testers found in the fixes
+In 20 minutes they found ten bugs, and **the fixes had brought in or widened eight**: five by the transport for calls, two by the account of memory, and one by the memory of futile moves. Three give an app a wrong result.
+The fixes were kept, since what they mended takes plainer use, and there was no time for another full run. That is a debt: O3441, O3442 and T3462 come first.
+No tester has tried the fixes to TLS and the clients, T2727, O3261, T2700, T2703, T2941, H2647, T2704, T2705, T2740, T1793, T3320, T3381, T3382, `Nice=-10`, or the fence in the last 2 s of reach.
 
 ## Noticed, and left alone
 - Any case that restarts a host, waits for three bases and kills another has H425's race. Nobody has searched for them.

@@ -9,3 +9,5 @@ Open. **O3441: the next call resets an upload that the server has accepted and i
 Found by a model, on real processes.
 
     audit/cases/run O3441
+
+That case is in `66629047`, and has yet to pass through a full run of CI and be merged.

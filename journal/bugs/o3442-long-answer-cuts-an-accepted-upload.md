@@ -9,3 +9,5 @@ Open. **O3442: the app is told 200, and the end of its body never arrives, if th
 Found by a model, on real processes.
 
     audit/cases/run O3442
+
+That case is in `66629047`, and has yet to pass through a full run of CI and be merged.

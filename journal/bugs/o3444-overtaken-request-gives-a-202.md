@@ -9,3 +9,5 @@ Open. **O3444: the app is told 202 "still processing" for an order that the serv
 Found by a model, on real processes.
 
     audit/cases/run O3444
+
+That case is in `66629047`, and has yet to pass through a full run of CI and be merged.

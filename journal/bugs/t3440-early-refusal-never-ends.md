@@ -9,3 +9,5 @@ Open. **T3440: a large call waits until its deadline, and loses its answer's bod
 Found by a model, on real processes.
 
     audit/cases/run T3440
+
+That case is in `66629047`, and has yet to pass through a full run of CI and be merged.

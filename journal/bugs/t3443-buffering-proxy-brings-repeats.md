@@ -9,3 +9,5 @@ Open. **T3443: behind a proxy that buffers bodies, a large call to a service tha
 Found by a model, on real processes.
 
     audit/cases/run T3443
+
+That case is in `66629047`, and has yet to pass through a full run of CI and be merged.

@@ -11,3 +11,5 @@ Open. **T3460: followers that once could not afford a session's unconfirmed outp
 Found by a model, on real processes.
 
     audit/cases/run T3460
+
+That case is in `cb1aa2f9`, and has yet to pass through a full run of CI and be merged.

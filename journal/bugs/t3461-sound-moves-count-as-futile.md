@@ -10,3 +10,5 @@ Open. **T3461: after one burst of lateness on the ground, moves that help are co
 Found by a model, on real processes.
 
     audit/cases/run T3461
+
+That case is in `cb1aa2f9`, and has yet to pass through a full run of CI and be merged.

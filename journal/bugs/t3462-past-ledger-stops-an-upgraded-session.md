@@ -10,3 +10,5 @@ Open. **T3462: a session that once had many unconfirmed outputs under `58693543`
 Found by a model, on real processes.
 
     audit/cases/run T3462
+
+That case is in `cb1aa2f9`, and has yet to pass through a full run of CI and be merged.
