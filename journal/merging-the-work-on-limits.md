@@ -7,6 +7,7 @@
 | Before the merges | `614efd21` | A test of the relay | [Two tests drew the same address](ci-time.md#cases-wait-for-the-hypervisor). All 1,921 cases passed |
 | After them | `1a53a1cf` | T6's dry run with seed 3 | [A source waited for votes that could not move](bugs/t6-refused-for-good.md#a-source-waited-for-votes-that-could-not-move). Two new fields had changed the messages' sizes, and so redrawn the run |
 | | | H425 | [It killed a second host during a repair](replaced-tests.md#h425s-case) |
+| With both mended | `2bb5fc18` | None | All 2,027 cases passed |
 
 Any further change would probably have redrawn T6's run, and let it pass. Tracing it took a quarter of an hour, and also showed [T3431](bugs/t3431-full-links-refuse-more-often.md).
 The trace alone misled us. A line printed at each chance to fence showed that the source had stopped asking.

@@ -1,26 +1,29 @@
-# Calls and effects after the fixes
+# Calls, jobs, secrets and moves, after the fixes
 
-A model tried [the new transport](../one-transport.md) on real processes, with servers of its own, and compared each find with `58693543`.
+A model that had written none of the fixes read them, and tried them on real processes beside the release `58693543`.
 
 ## Found
-[O3441](../bugs/o3441-next-call-cuts-an-accepted-upload.md), [O3442](../bugs/o3442-long-answer-cuts-an-accepted-upload.md), [O3444](../bugs/o3444-overtaken-request-gives-a-202.md), [T3440](../bugs/t3440-early-refusal-never-ends.md) and [T3443](../bugs/t3443-buffering-proxy-brings-repeats.md).
+
+The release has none of these with the same trigger.
+
+- [H3042](../bugs/h3042-handovers-renew-the-doubt-of-a-conflict.md): handovers keep a true 409 from the app, and hold all later calls to that service.
+- [O3040](../bugs/o3040-basic-user-masks-colleagues.md): the domain of a Basic user is overwritten in answers.
+- [T3041](../bugs/t3041-far-client-holds-a-session-on-a-bad-host.md): one far client holds a session on a host that another cannot hear.
+- [S3043](../bugs/s3043-short-key-leaks-during-an-upgrade.md): a short Basic key is not masked during the upgrade.
 
 ## What held
-Six runs of 80 to 100 s each had five sessions on four hosts, with about 470 calls and 135 faults in all. The server was slow, read slowly, dropped requests, withheld answers, or gave a gateway's 504.
-It answered a running key with 409 or by waiting, and also with 202 or 500 in the runs that lost no host.
 
-- **Faults.** Moves, drains, SIGTERM, kills, and pauses of 0.8 to 7 s. One run began on the last release, replaced each process, and was raised to version 7 while calls were open.
-- **Checked in the server's record.** Each answer was the real one, no call that was "not sent" had arrived, no call had two keys, and none without keys arrived twice. No keyed call without a deadline was unknown.
-- **Effects.** 35 went through 37 faults, and were applied once, in order, with their real answers.
-- **With requests open on two hosts.** An upgrade of the app, a save with a forced close and a restore, and `close --save` with a restore each gave true results.
-- **True conflicts** of 409 and 423 were given after three moves, with `retrying_gateway = false`.
-- **A slow upload** was sent once, through a drain and a further move.
+- Two runs of 80 s had 1,389 calls and 3,958 jobs, under 92 kills, freezes, drains, moves and upgrades of the app. One cluster began on the release, and was upgraded and raised in mid-work. Its server honoured keys, behind a gateway that repeated requests. Both servers were slow, broke connections and gave 502s.
+  No order was filed twice or out of order. For calls made once every host was new, no result was false, repeated or out of order. Every job's state followed from the one before, or was said to be lost. Both sessions then closed.
+- A true 409 for an effect reaches the app after 301 s and three handovers. So does one for a call under a still sky.
+- An operator's move to a host whose ground link is late or cut costs about 1 s, and no refusal.
+- At version 6, a station that is 0.8 s late to every host causes two moves in 50 s. No run showed a session bouncing.
+- A late ground link at the source, 5 s after a late station has recovered, costs 1 s.
 
-## Not tried
-- The limit of 256 requests, TLS to the service, partitions, and a gateway that repeats requests by itself.
-- The fixes of O2400, H2783, O2723, T2731, O3322 and T2727, and the clients' changes for H2665 and T2668, were only read, the last two in part. O3261's was not read.
+## Left
 
-## Leads, from reading
-- Over TLS, `Connection::listen` does not return while a record trickles in. An answer in records of 16 KiB at under 26 kbit/s may look silent.
-- After a short early success, the next call can begin while the kernel still has up to 4 MB of the body, and so overtake it.
-- A renewal compares issuers' names byte for byte, so it may refuse a chain whose names differ only in their encoding.
+- The clients' fixes, H2642 and O2923 were only read. So were O2760, and the moves for limping and for starved jobs.
+- Restores, and closes with calls still open, were not run.
+- A password that is mostly a common word, such as `Maintenance2026!`, should have that word masked in every answer, by the rule on over half of a secret.
+- `json: null` in `statite.call` still sends a `POST` with the body `null`. That may be meant.
+- The count for slowness is shared too, so a session that often has a backlog may be held on a host that limps.
