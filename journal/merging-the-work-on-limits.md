@@ -21,6 +21,7 @@ These were finished or tried after the last full run began. `git cherry-pick` br
 | `1c8e3f16`, `8ae8d4c2` | O2944, and a wider search field in the console | Its case, the stories and the seeds passed |
 | `588e6df7`, `fd52c9f6` | O2904 | Its case passed. Its unit test has not been compiled |
 | `7d2db58d` | Stations remember each host's first disk, for S3061 | The case still fails, since it takes its backups within 0.1 s of the first change |
+| `5453bae1`, on top of `66629047` | Fixes of O3441, O3442, O3444, T3440 and T3443 | The effects cases, the stories and the seeds passed. One replaced test needs a second reader |
 | `66629047`, `cb1aa2f9` | The marked cases of O3441, O3442, O3444, T3440, T3443 and T3460 to T3462 | Each showed its bug three times. These are branches' tips, so take their files in `audit/cases` |
 
 ## What testers found in the fixes

@@ -10,4 +10,4 @@ Found by a model, on real processes.
 
     audit/cases/run O3441
 
-That case is in `66629047`, and has yet to pass through a full run of CI and be merged.
+That case is in `66629047` and a fix in `5453bae1`. Both have yet to pass through a full run of CI and be merged.
