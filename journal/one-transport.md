@@ -21,6 +21,9 @@ That replaced four wrappers' loops: `early_answer.rs`, the one in `trim.rs`, the
 **An early success does not stop the body.** The bug's report suggested stopping at any final status. But a server may say 202 and go on storing, and the app would be told of a body that was cut short.
 Giving up after 10 s of silence has the same fault after a longer pause. So only a status from 300 stops it, and a success that is never read on is unknown at the deadline.
 
+**A status does not end the exchange.** Taking it for the end was a wrong guess, since a server may answer as it reads ([O3441](bugs/o3441-next-call-cuts-an-accepted-upload.md), [O3442](bugs/o3442-long-answer-cuts-an-accepted-upload.md), [T3440](bugs/t3440-early-refusal-never-ends.md)).
+So the connection follows an early answer to its end. To follow every answer would be one rule fewer, but a large download or an endless stream would then hold its call until the deadline.
+
 ## Repeating beside another host's request
 | Option | Verdict |
 |---|---|
@@ -48,5 +51,6 @@ Each call left ten requests open after 3 minutes, so 120 sessions filled the hos
 ## Left alone
 - At that limit, a repeat that was hung up counts as a lost answer, with the risk in the first row.
 - Effects and calls still count silence in two places: the host's threads for effects, and the protocol for calls. Both go by the same reports.
-- An upload that stalls for 5 s is repeated. If it then goes on, the two share the link until one is answered.
+- An early success that is complete is given while the kernel may still have up to 4 MB of the body.
+- An upload that stalls for 5 s with no success is repeated. If it then goes on, the two share the link until one is answered.
 - The simulator's servers report no progress, so only stories and cases test that.

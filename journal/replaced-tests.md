@@ -452,3 +452,7 @@ A model that wrote none of them read each difference, and ran nothing. The secti
 | Not listed above: `a_wait_for_a_note_is_not_taken_for_a_queue`, `lateness_sweep`, `any_client`, the relay's addresses, and the runner's wait for a calm machine | No | Yes. Each keeps its old forms and demands, and the runner only starts a case later |
 
 The backlog's story has since been made as strict, and the page has that test without `--other-station`. The page's other tests still lack their old limits on time. O1720's control is still weaker, since more readings did not help. Where it cannot have its own share it should count as having decided nothing, and not as passed.
+
+## Changed with O3444, and not yet checked
+`a_slow_requests_answer_counts_whatever_its_repeat_is_told_and_whichever_comes_first` demanded that a first request's 202 be believed beside a repeat's 500, which is that bug if the repeat overtook it.
+That pair is now in `a_202_beside_a_rejection_is_settled_by_one_more_request`, in both orders. It demands that neither is given, and that the next request's answer is.

@@ -1,6 +1,7 @@
 //! A service's HTTP answers, through the trimmer and the real HTTP client.
 
 #[path = "../../crates/host/src/service/trim.rs"]
+#[allow(dead_code, reason = "only a connection that is still writing asks whether the answer has ended")]
 mod trim;
 
 use std::collections::VecDeque;

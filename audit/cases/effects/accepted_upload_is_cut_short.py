@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Iterator
 
-from harness import Cluster, case, demand, expected_to_fail, need, orders, wait_for
+from harness import Cluster, case, demand, need, orders, wait_for
 from harness.orders import PORT, order, statuses
 
 SIZE, PIECE = 11 << 20, 1 << 16
@@ -85,7 +85,6 @@ def upload(path: str, entry: str = "") -> None:
 
 
 @case("O3441", seconds=20)
-@expected_to_fail("the server got only")
 def by_the_next_call() -> None:
     upload("/pauses", "honours_keys = true")
 
@@ -97,7 +96,6 @@ def control() -> None:
 
 
 @case("O3442")
-@expected_to_fail("the server got only")
 def by_a_long_answer() -> None:
     upload("/echoes")
 

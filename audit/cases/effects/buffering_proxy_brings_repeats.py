@@ -5,7 +5,7 @@ import http.server
 import threading
 import time
 
-from harness import Cluster, case, demand, expected_to_fail, orders, say
+from harness import Cluster, case, demand, orders, say
 from harness.orders import PORT, order, results
 
 SIZE, PIECE, BYTES_PER_S, DEADLINE_S = 11 << 20, 1 << 15, 640_000, 26
@@ -57,7 +57,6 @@ def upload(entry: str) -> None:
 
 
 @case("T3443", seconds=30)
-@expected_to_fail("was not answered")
 def with_keys() -> None:
     upload("honours_keys = true")
 

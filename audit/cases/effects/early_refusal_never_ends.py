@@ -5,7 +5,7 @@ Trigger: a server refuses a large call at once, reads the rest of it, and only t
 
 import time
 
-from harness import Cluster, case, demand, expected_to_fail, machine, orders, wait_for
+from harness import Cluster, case, demand, machine, orders, wait_for
 from harness.orders import PORT, order, results
 
 DEADLINE_S = 20
@@ -39,7 +39,6 @@ def upload(path: str) -> None:
 
 
 @case("T3440", seconds=30)
-@expected_to_fail("the refusal did not end")
 def the_status_comes_first() -> None:
     upload("/early")
 

@@ -5,7 +5,7 @@ import http.server
 import threading
 import time
 
-from harness import Cluster, case, demand, expected_to_fail, orders, wait_for
+from harness import Cluster, case, demand, orders, wait_for
 from harness.orders import PORT, order, results
 
 
@@ -64,13 +64,11 @@ def rejected_order(held_s: int, *, moves: bool) -> None:
 
 
 @case("O3444")
-@expected_to_fail("the app got [(202")
 def without_a_move() -> None:
     rejected_order(20, moves=False)
 
 
 @case("O3444")
-@expected_to_fail("the app got [(202")
 def after_a_planned_move() -> None:
     rejected_order(20, moves=True)
 

@@ -13,7 +13,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use self::kept::KeptAnswers;
-use self::verdict::{Overlap, Verdict, judge};
+use self::verdict::{Overlap, Verdict, handled_with, judge};
 use crate::ledger::REJECTED_FROM;
 use crate::wire::{CallState, Doubt, KeptAnswer, SlowRequests, StuckCall};
 use crate::{Call, HostId, Rejected, RequestId, Seq, ServiceAnswer, Term, Time};
@@ -92,6 +92,8 @@ struct Heard {
     /// The same, if no open request explained that. A gateway has then repeated one, or it is the wording of a true error.
     unexplained: Option<u16>,
     broken_answers: u32,
+    /// It has rejected a request since the last time that none was open.
+    has_rejected: bool,
 }
 
 /// A moment in the past, which may be from before this host's clock began.
@@ -231,7 +233,7 @@ impl Attempts {
 
         let others = self.overlap(now, Some(term));
         let verdict = judge(&answer, request.overlap.max(others), self.heard.running);
-        let was_handled = matches!(answer, ServiceAnswer::Effect { .. } | ServiceAnswer::Cut { .. });
+        let was_handled = handled_with(&answer).is_some();
         if was_handled {
             // It may have overtaken a request that was sent before it.
             self.requests_after(None, call).for_each(|it| it.overlap = it.overlap.max(Overlap::Possible));
@@ -240,6 +242,7 @@ impl Attempts {
             let Heard { answer: kept, running, .. } = &mut self.heard;
             kept.take_if(|kept| judge(kept, Overlap::Possible, *running) == Verdict::Repeat);
         }
+        self.heard.has_rejected |= handled_with(&answer).is_some_and(|status| status >= REJECTED_FROM);
         let meanwhile = match answer {
             ServiceAnswer::Effect { status, .. }
             | ServiceAnswer::Cut { status, .. }
@@ -257,6 +260,10 @@ impl Attempts {
             Verdict::Final => self.heard.answer = Some(answer),
             Verdict::FinalOnceAllEnd => _ = self.heard.answer.get_or_insert(answer),
             Verdict::Repeat => {}
+        }
+        if is_last && std::mem::take(&mut self.heard.has_rejected) {
+            // Either may only have meant that the key was running. A request that overlaps no other will tell.
+            self.heard.answer.take_if(|kept| handled_with(kept) == Some(202));
         }
         if let Some(answer) = self.heard.answer.take_if(|_| is_last || verdict == Verdict::Final) {
             (self.began, self.not_before) = (None, Time::ZERO);

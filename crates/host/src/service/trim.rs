@@ -46,6 +46,10 @@ pub(super) struct Answer {
     pub kept: Vec<u8>,
     /// Not that of an interim answer.
     pub status: Option<u16>,
+    /// How much of the body has come, kept or not.
+    body_bytes: u64,
+    /// The body ends at this many bytes. `None` until that is known.
+    end: Option<u64>,
     /// At most two of the lengths that the head states. `None` is one that is no number.
     lengths: BTreeSet<Option<u64>>,
     seen: BTreeSet<String>,
@@ -85,6 +89,15 @@ impl Answer {
         *self = Self::new(self.header_room);
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.end.is_some_and(|end| self.body_bytes >= end)
+    }
+
+    /// Whether all has come that an app can be given.
+    pub fn is_enough(&self) -> bool {
+        self.has_ended() || self.body_bytes > MAX_PAYLOAD as u64
+    }
+
     pub fn extend(&mut self, bytes: impl Iterator<Item = u8>) {
         bytes.for_each(|byte| self.take(byte));
         self.kept.truncate(MOST_KEPT);
@@ -94,6 +107,7 @@ impl Answer {
         if std::mem::take(&mut self.may_be_folded) && !b" \t".contains(&byte) {
             self.end_line();
         }
+        self.body_bytes += u64::from(matches!(self.part, Part::Rest | Part::Chunk(_)));
         match self.part {
             Part::Rest => self.kept.push(byte),
             Part::Chunk(left) => {
@@ -151,19 +165,20 @@ impl Answer {
             Part::Headers { is_interim: true, .. } if line.is_empty() => self.part = Part::StatusLine,
             &mut Part::Headers { is_chunked, .. } if line.is_empty() => {
                 self.part = if is_chunked { Part::ChunkSize } else { Part::Rest };
-                let framing = match Vec::from_iter(&self.lengths)[..] {
-                    _ if is_chunked => "transfer-encoding: chunked\r\n".into(),
-                    [] => String::new(),
-                    [Some(length)] => format!("content-length: {length}\r\n"),
-                    _ => format!("{UNKNOWN_LENGTH}: 1\r\n"),
+                let (framing, end) = match Vec::from_iter(&self.lengths)[..] {
+                    _ if is_chunked => ("transfer-encoding: chunked\r\n".into(), None),
+                    [] => (String::new(), None),
+                    [&Some(length)] => (format!("content-length: {length}\r\n"), Some(length)),
+                    _ => (format!("{UNKNOWN_LENGTH}: 1\r\n"), Some(0)),
                 };
+                self.end = if matches!(self.status, Some(204 | 304)) { Some(0) } else { end };
                 let framing =
                     if self.is_compressed { format!("{framing}{COMPRESSED}: 1\r\n") } else { framing };
                 return Some(
                     self.codings.iter().fold(framing, |head, coding| format!("{head}{CODING}: {coding}\r\n")),
                 );
             }
-            Part::Trailers if line.is_empty() => self.part = Part::Rest,
+            Part::Trailers if line.is_empty() => (self.part, self.end) = (Part::Rest, Some(self.body_bytes)),
             Part::ChunkEnd => self.part = Part::ChunkSize,
             // It follows the status line, so it continues no header, and must not be taken for one.
             Part::Headers { .. } if line.starts_with([' ', '\t']) => return None,
@@ -203,6 +218,7 @@ impl Answer {
                     Some(length) => Part::Chunk(length),
                     None => Part::Rest,
                 };
+                self.end = size.is_none().then_some(self.body_bytes);
                 return Some(size.map_or(line, |size| format!("{size:x}")));
             }
         }

@@ -290,7 +290,7 @@ fn a_rejection_is_believed_once_the_host_of_a_slow_request_has_fallen_silent() {
 
 #[test]
 fn a_slow_requests_answer_counts_whatever_its_repeat_is_told_and_whichever_comes_first() {
-    for real in [201, 202, 303, 422] {
+    for real in [201, 303, 422] {
         for ends in [[answer(500), late(answer(real))], [late(answer(real)), answer(500)]] {
             let mut source = elected(0);
             source.call(0, 1);
@@ -299,6 +299,24 @@ fn a_slow_requests_answer_counts_whatever_its_repeat_is_told_and_whichever_comes
             let told = ends.into_iter().filter_map(|end| source.on_answer(at(7), Term(1), end));
             let answers = told.filter(|told| matches!(told, ServiceAnswer::Effect { .. }));
             assert_eq!(Vec::from_iter(answers), [answer(real)]);
+        }
+    }
+}
+
+/// O3444. The repeat may have overtaken the first request.
+#[test]
+fn a_202_beside_a_rejection_is_settled_by_one_more_request() {
+    for (rejection, real) in [(500, 202), (500, 500), (422, 202), (422, 422)] {
+        for ends in [[answer(rejection), late(answer(202))], [late(answer(202)), answer(rejection)]] {
+            let mut source = with_slow_request();
+            source.call(6, 1);
+            for end in ends {
+                let told = source.on_answer(at(7), Term(1), end);
+                assert!(matches!(told, Some(ServiceAnswer::Postponed { .. })), "{told:?}");
+            }
+            assert!(source.next_at(Seq(1)) <= at(8));
+            source.call(8, 1);
+            assert_eq!(source.on_answer(at(8), Term(1), answer(real)), Some(answer(real)));
         }
     }
 }

@@ -26,6 +26,14 @@ pub(super) enum Verdict {
     Repeat,
 }
 
+/// The status, if it is neither a conflict nor a postponement.
+pub(super) fn handled_with(answer: &ServiceAnswer) -> Option<u16> {
+    match *answer {
+        ServiceAnswer::Effect { status, .. } | ServiceAnswer::Cut { status, .. } => Some(status),
+        _ => None,
+    }
+}
+
 /// `said_running` is the status with which the service has said that this key is running, if it has.
 pub(super) fn judge(answer: &ServiceAnswer, overlap: Overlap, said_running: Option<u16>) -> Verdict {
     let is_real = match *answer {

@@ -224,9 +224,9 @@ impl Sender {
             Some(if self.may_have_arrived { CallOutcome::Unknown(why) } else { CallOutcome::NotSent(why) });
     }
 
-    pub fn on_request(&mut self, now: Time, id: RequestId) {
+    pub fn on_request(&mut self, now: Time, id: RequestId, body_bytes: usize) {
         self.attempts.on_request(now, self.claim.1, self.claim.0, None);
-        self.repeats.iter_mut().for_each(|it| it.on_request(now, id));
+        self.repeats.iter_mut().for_each(|it| it.on_request(now, id, body_bytes));
         self.open.insert(id, now);
     }
 

@@ -1,8 +1,14 @@
 //! Puts the requests to a service that honours keys before [`Attempts`], which has the rules for repeats. Only statuses and
 //! headers say what an answer means.
 
+use std::time::Duration;
+
 use crate::attempts::{Attempts, FIRST_SILENCE};
 use crate::{HttpAnswer, RequestEnd, RequestId, Seq, ServiceAnswer, Term, Time, is_gateway_error};
+
+/// A request is given a second more for each so many bytes of its body. A proxy that has taken it all at once shows no
+/// progress while it passes it on.
+const SLOW_UPLOAD_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct Repeats {
@@ -16,8 +22,9 @@ pub(super) struct Repeats {
 
 impl Repeats {
     /// The silence that it is allowed doubles with each request that is left open.
-    pub fn on_request(&mut self, now: Time, id: RequestId) {
-        self.attempt = Some((id, now + FIRST_SILENCE * 2u32.saturating_pow(self.left_open)));
+    pub fn on_request(&mut self, now: Time, id: RequestId, body_bytes: usize) {
+        let upload = Duration::from_secs((body_bytes / SLOW_UPLOAD_BYTES) as u64);
+        self.attempt = Some((id, now + upload + FIRST_SILENCE * 2u32.saturating_pow(self.left_open)));
     }
 
     /// See [`Attempts::adopt`].

@@ -190,7 +190,7 @@ impl Pending {
         }
         if ctx.is_due(due_at) && (calling.is_noted)(number, at) {
             let id = ctx.host.next_request();
-            ctx.senders().get_mut(number, at.term)?.on_request(now, id);
+            ctx.senders().get_mut(number, at.term)?.on_request(now, id, open.call.body.len());
             let key = format!("{session}/call-{number}/{}", open.digest);
             let (bundle, call) = (calling.bundle, open.call.clone());
             let within = self.deadline.since(now).min(LONGEST_REQUEST);

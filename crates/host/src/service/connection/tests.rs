@@ -10,7 +10,7 @@ use ureq::unversioned::resolver::DefaultResolver;
 
 use super::*;
 use crate::service::budget::RequestBudget;
-use crate::service::{gate, http};
+use crate::service::{answer, gate, http};
 
 /// More than the sockets' buffers hold.
 const BODY: usize = 12 << 20;
@@ -72,7 +72,10 @@ fn upload<T: Send>(
             http::settings(roots, &address).timeout_connect(Some(AMPLE)).timeout_global(Some(within));
         let agent =
             Agent::with_parts(settings.build(), gate::single_use_connector(), DefaultResolver::default());
-        let status = agent.put(&address).send(&vec![0; BODY][..]).map(|it| it.status().as_u16());
+        let status = agent.put(&address).send(&vec![0; BODY][..]).map(|mut it| {
+            _ = answer::read_body(&mut it, &mut Vec::new());
+            it.status().as_u16()
+        });
         (status, server.join().unwrap().0)
     })
 }
@@ -142,4 +145,66 @@ fn progress_is_reported_while_the_server_reads_and_a_later_call_ends_the_upload(
         budget.permit(call(2));
     });
     assert!(status.unwrap_err().to_string().contains("has been answered"));
+}
+
+/// O3442.
+#[test]
+fn a_success_that_is_sent_as_the_body_is_read_is_heard_out() {
+    const PIECE: usize = 1 << 16;
+    let piece = " ".repeat(PIECE);
+    for is_tls in [false, true] {
+        for (framing, piece, end) in [
+            (format!("Content-Length: {BODY}"), piece.clone(), ""),
+            ("Transfer-Encoding: chunked".into(), format!("{PIECE:x}\r\n{piece}\r\n"), "0\r\n\r\n"),
+        ] {
+            let (status, ()) = upload(is_tls, AMPLE, |server| {
+                server.say(&format!("HTTP/1.1 200 \r\n{framing}\r\n\r\n"));
+                for _ in 0..BODY / PIECE {
+                    assert_eq!(server.read(PIECE), PIECE);
+                    server.say(&piece);
+                }
+                server.say(end);
+            });
+            assert_eq!(status.unwrap(), 200);
+        }
+    }
+}
+
+/// T3440.
+#[test]
+fn the_body_is_sent_for_as_long_as_a_refusal_has_not_ended() {
+    for is_tls in [false, true] {
+        let (status, got) = upload(is_tls, AMPLE, |server| {
+            server.say("HTTP/1.1 413 \r\nContent-Length: 2\r\n\r\n");
+            thread::sleep(10 * BRIEFLY);
+            let got = server.read(BODY);
+            server.say("no");
+            got
+        });
+        assert_eq!((status.unwrap(), got), (413, BODY));
+    }
+}
+
+#[test]
+fn a_refusal_that_never_ends_is_heard_although_the_server_reads_nothing() {
+    let (status, ()) = upload(false, Duration::from_secs(3), |server| {
+        server.say("HTTP/1.1 413 \r\nContent-Length: 2\r\n\r\n")
+    });
+    assert_eq!(status.unwrap(), 413);
+}
+
+/// O3441.
+#[test]
+fn an_accepted_upload_that_pauses_is_neither_silent_nor_ended_by_a_later_call() {
+    let (budget, call) = (RequestBudget::new(1024), |number| ((SessionId([1; 16]), None), Some(Seq(number))));
+    let (permit, (report, reports)) = (budget.permit(call(1)).unwrap(), crossbeam_channel::unbounded());
+    watch(&permit, move || _ = report.send(()));
+    let (status, got) = upload(false, AMPLE, |server| {
+        server.say("HTTP/1.1 200 \r\nContent-Length: 0\r\n\r\n");
+        reports.recv_timeout(AMPLE).unwrap();
+        budget.permit(call(2));
+        (0..3).for_each(|_| reports.recv_timeout(AMPLE).unwrap());
+        server.read(BODY)
+    });
+    assert_eq!((status.unwrap(), got), (200, BODY));
 }
